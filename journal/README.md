@@ -95,6 +95,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [audit](audit.md): Reading the log without trusting or slowing members
 - [mirror](mirror.md): Auditing without the council
 - [mirror-updates](mirror-updates.md): Which files an update of a large mirror checks
+- [search-index](search-index.md): Queries from which no member can hide a match
 - [shards](shards.md): Replaying the log on many machines without a coordinator
 - [export-integrity](export-integrity.md): Exports that are complete, or say that they are not
 - [pin-age](pin-age.md): An age limit on every client's `council.json`, and audits without a confirmation

@@ -9,8 +9,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could make stored data unreadable
 
-- If a copy of a later frame is in the position of an earlier one in `active`, the intact frames between them cannot be read with `--source`. It was seen once, before the store recorded the start of the active segment.
-- A survivor whose old segments are evicted gives no tile export, because `--source` refuses `--archive`.
+- A survivor whose old segments are evicted gives no tile export, because `--source` refuses `--archive`. No data is lost: the objects are the segment files.
 - A refused review that cites an old ID may make a recent search or export need that old segment.
 
 ## Could deny what should be allowed

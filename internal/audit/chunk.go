@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
@@ -96,6 +97,8 @@ type readMode struct {
 	salvaged salvagedFrames
 	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
 	selectEntry func(entry []byte) bool
+	// query, if set, lets a scan pass selectEntry only the entries of those buckets, where the search index proves them complete.
+	query searchindex.Query
 }
 
 var (

@@ -161,7 +161,7 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	}
 	e.coverage = e.reader.checkCoverage(ctx, tip, e.Filter.Range)
 	columnCount := e.countColumns()
-	mode := readMode{selectEntry: e.Filter.newSelector()}
+	mode := e.Filter.newReadMode()
 	return e.Filter.isEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		records = remainder.selectRecords(records)

@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/logserver"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -49,8 +50,9 @@ func newTestEntry(index int, blockTime certificate.Timestamp) []byte {
 // testLog is a chain and a real store that holds it.
 type testLog struct {
 	*chaintest.Chain
-	t     testing.TB
-	store *logstore.Store
+	t       testing.TB
+	store   *logstore.Store
+	indexer *searchindex.Indexer
 
 	mutex sync.Mutex
 	note  []byte
@@ -137,7 +139,7 @@ func (l *testLog) commitSeal(block *certificate.Block, next *certificate.Members
 
 func (l *testLog) newHandler() http.Handler {
 	return logserver.NewHandler(logserver.Config{
-		Store: l.store,
+		Store: l.store, Indexer: l.indexer,
 		LatestNote: func() []byte {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()

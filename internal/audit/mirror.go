@@ -29,9 +29,12 @@ type Mirror struct {
 	attemptedInterval uint64
 	schedule          recheckSchedule
 	// scrub is the plan of the last check of the files, until a pass has left no damage.
-	scrub          *scrubPlan
-	checksAllFiles bool
-	suspectIndex   *uint64
+	scrub            *scrubPlan
+	checksAllFiles   bool
+	suspectIndex     *uint64
+	keepsSearchIndex bool
+	// unindexable has the first heights of the segments that refer to a deleted entry.
+	unindexable map[uint64]bool
 	// writer continues the active segment. It is nil until the files have been checked.
 	writer *logstore.CopyWriter
 	// damagedPaths has the segments that failed the last check.
@@ -69,7 +72,7 @@ func (r *Reader) OpenMirror(path string) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Mirror{reader: r, directory: path, lock: lock}, nil
+	return &Mirror{reader: r, directory: path, lock: lock, unindexable: make(map[uint64]bool)}, nil
 }
 
 // Close releases the mirror.
@@ -94,6 +97,9 @@ func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorRe
 			// Snapshots only save time, and a log that does not apply is worth keeping.
 			if err := m.updateSnapshots(ctx, result.EntryCount); err != nil && ctx.Err() == nil {
 				m.reader.config.OnWarning(fmt.Errorf("the log is copied, but not all of its snapshots are computed: %w", err))
+			}
+			if err := m.updateSearchIndex(ctx); err != nil && ctx.Err() == nil {
+				m.reader.config.OnWarning(fmt.Errorf("the log is copied, but its search index is incomplete: %w", err))
 			}
 			return result, errors.Join(m.finishScrub(result.EntryCount), context.Cause(ctx))
 		}

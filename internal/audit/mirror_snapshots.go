@@ -35,6 +35,19 @@ func (m *Mirror) updateSnapshots(ctx context.Context, logSize uint64) error {
 		return nil
 	}
 	m.attemptedInterval = logSize >> intervalBits
+	return m.readOwnFiles(ctx, func(reader *Reader, tip *certificate.Header) error {
+		taker := m.newSnapshotTaker(reader.Council())
+		startSize := m.manifest.SnapshotLogSize
+		if m.manifest.StartHeight > 0 && len(m.manifest.Snapshots) > 0 {
+			startSize = max(startSize, slices.Min(slices.Collect(maps.Keys(m.manifest.Snapshots)))+1)
+		}
+		err := reader.buildState(ctx, tip, &taker.stateBuilder, startSize, getPositionAfter(tip))
+		return errors.Join(err, m.recordSnapshots(taker))
+	})
+}
+
+// readOwnFiles calls read with a Reader of the mirror, and its tip.
+func (m *Mirror) readOwnFiles(ctx context.Context, read func(*Reader, *certificate.Header) error) error {
 	source, err := openSource(m.directory, m.reader.config.Council(), m.reader.layout)
 	if err != nil {
 		return err
@@ -45,13 +58,7 @@ func (m *Mirror) updateSnapshots(ctx context.Context, logSize uint64) error {
 	if err != nil {
 		return err
 	}
-	taker := m.newSnapshotTaker(source.Council())
-	startSize := m.manifest.SnapshotLogSize
-	if m.manifest.StartHeight > 0 && len(m.manifest.Snapshots) > 0 {
-		startSize = max(startSize, slices.Min(slices.Collect(maps.Keys(m.manifest.Snapshots)))+1)
-	}
-	err = reader.buildState(ctx, tip, &taker.stateBuilder, startSize, getPositionAfter(tip))
-	return errors.Join(err, m.recordSnapshots(taker))
+	return read(reader, tip)
 }
 
 // snapshotTaker writes the first snapshot of each interval that has none.

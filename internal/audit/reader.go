@@ -20,6 +20,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -56,6 +57,8 @@ type logSource interface {
 	fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error)
 	// fetchSnapshot returns an unverified snapshot, and the index of its digest entry.
 	fetchSnapshot(ctx context.Context, query snapshotQuery) (digestIndex uint64, data []byte, err error)
+	// fetchAnswer returns an unverified answer to query for the segment that starts at height.
+	fetchAnswer(ctx context.Context, height uint64, query searchindex.Query) ([]byte, error)
 }
 
 // Config configures a Reader.

@@ -81,8 +81,8 @@ func (r *Reader) Council() *certificate.Council { return r.config.Council() }
 var errScanStopped = errors.New("scan stopped")
 
 // Search calls yield for each matching entry in log order, until it returns
-// false. It reads and verifies every block in the filter's range, so no source
-// can leave a match out.
+// false. It verifies every block in the filter's range, or the certified search
+// index of its segment, so no source can leave a match out.
 func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) bool) (Coverage, error) {
 	tip, err := r.fetchTipForRange(ctx, filter.Range)
 	if err != nil {
@@ -93,7 +93,7 @@ func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) b
 		return Coverage{}, err
 	}
 	coverage := r.checkCoverage(ctx, tip, filter.Range)
-	err = r.newLinker(&filter).scanRecords(ctx, tip, start, end, readMode{selectEntry: filter.newSelector()}, func(records []Record, _ *chunk) func() error {
+	err = r.newLinker(&filter).scanRecords(ctx, tip, start, end, filter.newReadMode(), func(records []Record, _ *chunk) func() error {
 		records = filter.selectRecords(records)
 		return func() error {
 			for _, record := range records {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -105,7 +106,7 @@ type chunkHandler func(context.Context, *chunk) (finish func() error)
 // scanBlocks reads the blocks between two positions of tip's log in parallel, and
 // checks that they form one chain from start to end.
 func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start, end position, mode readMode, handle chunkHandler) error {
-	s := &scanner{reader: r, tip: tip, mode: mode, handle: handle, next: start}
+	s := &scanner{reader: r, tip: tip, mode: mode, handle: handle, next: start, indexedEntries: semaphore.NewWeighted(maxParsedEntryCount)}
 	if !hasBlocksBetween(start, end) {
 		return nil
 	}
@@ -118,21 +119,7 @@ func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start,
 	tasks := make(chan *scanTask, s.getWorkerCount())
 	group.Go(func() error {
 		defer close(tasks)
-		for height := start.Height; height < end.Height; {
-			task := &scanTask{start: height, end: min(height+s.chunkBlockCount.Load(), end.Height), done: make(chan struct{})}
-			select {
-			case tasks <- task:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-			group.Go(func() error {
-				defer close(task.done)
-				task.chunk, task.finish, task.err = s.prepareChunk(ctx, task.start, task.end)
-				return nil
-			})
-			height = task.end
-		}
-		return nil
+		return s.startTasks(ctx, group, tasks, start, end)
 	})
 	group.Go(func() error {
 		for task := range tasks {
@@ -158,6 +145,8 @@ type scanner struct {
 	handle          chunkHandler
 	chunkBlockCount atomic.Uint64
 	next            position
+	// indexedEntries bounds the entries of the unfinished chunks from the search index.
+	indexedEntries *semaphore.Weighted
 	// lastSource served the chunk before next.
 	lastSource string
 }
@@ -166,10 +155,54 @@ type scanner struct {
 type scanTask struct {
 	start, end uint64
 	done       chan struct{}
+	// weight is the task's share of scanner.indexedEntries.
+	weight int64
 
 	chunk  *chunk
 	finish func() error
 	err    error
+}
+
+// startTasks starts the tasks that cover the blocks between two positions, and sends them to tasks in log order.
+func (s *scanner) startTasks(ctx context.Context, group *errgroup.Group, tasks chan<- *scanTask, start, end position) error {
+	height := start.Height
+	startTask := func(task *scanTask) error {
+		task.start, task.done, height = height, make(chan struct{}), task.end
+		select {
+		case tasks <- task:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		group.Go(func() error {
+			defer close(task.done)
+			if task.chunk != nil {
+				task.finish = s.handle(ctx, task.chunk)
+			} else {
+				task.chunk, task.finish, task.err = s.prepareChunk(ctx, task.start, task.end)
+			}
+			return nil
+		})
+		return nil
+	}
+	scanUpTo := func(endHeight uint64) (err error) {
+		for err == nil && height < endHeight {
+			err = startTask(&scanTask{end: min(height+s.chunkBlockCount.Load(), endHeight)})
+		}
+		return err
+	}
+	for indexed := range s.reader.readIndexedChunks(ctx, s.tip, start, end, s.mode) {
+		task := &scanTask{end: indexed.last.Height + 1, chunk: indexed, weight: min(int64(len(indexed.entries)), maxParsedEntryCount)}
+		if err := scanUpTo(indexed.start.Height); err != nil {
+			return err
+		}
+		if err := s.indexedEntries.Acquire(ctx, task.weight); err != nil {
+			return context.Cause(ctx)
+		}
+		if err := startTask(task); err != nil {
+			return err
+		}
+	}
+	return scanUpTo(end.Height)
 }
 
 // newLinkError reports that other differs from the position that the scan has reached.
@@ -207,6 +240,7 @@ func (s *scanner) prepareChunk(ctx context.Context, start, end uint64) (*chunk, 
 
 // finishTask waits for task, and also reads what its chunk left out.
 func (s *scanner) finishTask(ctx context.Context, task *scanTask) error {
+	defer s.indexedEntries.Release(task.weight)
 	<-task.done
 	for task.err == nil {
 		if first := task.chunk.start; first.Height > 0 && first != s.next {

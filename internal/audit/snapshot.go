@@ -168,20 +168,12 @@ func (r *Reader) findSnapshotBefore(ctx context.Context, tip *certificate.Header
 
 // fetchSnapshot implements logSource.
 func (m memberSource) fetchSnapshot(ctx context.Context, query snapshotQuery) (digestIndex uint64, data []byte, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go m.cancelOnStall(ctx, cancel)
 	parameter := "before"
 	if query.isForward {
 		parameter = "from"
 	}
-	body, err := m.open(ctx, fmt.Sprintf("snapshot?%s=%d", parameter, query.index))
-	if err != nil {
-		return 0, nil, err
-	}
-	defer body.Close()
 	// A longer snapshot fails its digest.
-	data, err = io.ReadAll(io.TeeReader(io.LimitReader(body, codec.MaxStateSize), m))
+	data, err = m.fetchStream(ctx, fmt.Sprintf("snapshot?%s=%d", parameter, query.index), codec.MaxStateSize)
 	if err != nil || len(data) < 8 {
 		return 0, nil, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
@@ -225,4 +217,17 @@ func (v *sourceVersion) readSnapshot(directory string, kept logstore.KeptSnapsho
 		return nil, &logstore.CopyError{Index: kept.DigestIndex, Name: kept.FileName(), Err: err}
 	}
 	return data, nil
+}
+
+// fetchStream returns up to maxSize bytes of a response, for as long as the member keeps sending.
+func (m memberSource) fetchStream(ctx context.Context, path string, maxSize int64) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go m.cancelOnStall(ctx, cancel)
+	body, err := m.open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.TeeReader(io.LimitReader(body, maxSize), m))
 }

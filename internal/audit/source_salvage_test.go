@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -99,4 +100,17 @@ func TestMemberLogWithoutATailIsASource(t *testing.T) {
 	checkIndex(800)
 	require.NoError(t, os.Remove(logstore.GetActivePath(directory)))
 	checkIndex(100)
+}
+
+func TestSourceReadsTheFramesAfterAMisplacedOne(t *testing.T) {
+	memberPath := t.TempDir()
+	log := newTestLog(t).openOnDisk(memberPath).grow(1000)
+	for _, directory := range []string{newMirror(t, log), memberPath} {
+		path := logstore.GetActivePath(directory)
+		frames, data := require.Value(logstore.FindIntactFrames(path)), require.Value(os.ReadFile(path))
+		require.NoError(t, os.WriteFile(path, slices.Concat(data[:frames[0].Offset], data[frames[5].Offset:frames[6].Offset], data[frames[1].Offset:]), 0o600))
+		for _, index := range []uint64{650, 750, 850, 950} {
+			checkRangeIsReadable(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, index)
+		}
+	}
 }

@@ -18,7 +18,7 @@ const mirrorFollowInterval = 2 * time.Second
 func newAuditMirrorCommand() *cobra.Command {
 	var flags readerFlags
 	var outputPath string
-	var shouldFollow, checksAll bool
+	var shouldFollow, checksAll, keepsIndex bool
 	var suspectIndex uint64
 	command := &cobra.Command{
 		Use:   "mirror --out DIRECTORY",
@@ -37,6 +37,9 @@ turn; --check-all checks all of them. The other audit commands read the director
 			defer mirror.Close()
 			if checksAll {
 				mirror.CheckAllFiles()
+			}
+			if keepsIndex {
+				mirror.KeepSearchIndex()
 			}
 			if command.Flags().Changed("check-index") {
 				mirror.CheckIndex(suspectIndex)
@@ -57,6 +60,7 @@ turn; --check-all checks all of them. The other audit commands read the director
 	command.Flags().BoolVar(&shouldFollow, "follow", false, "keep copying new entries until interrupted")
 	command.Flags().BoolVar(&checksAll, "check-all", false, "first verify every stored file, and repair the damaged ones")
 	command.Flags().Uint64Var(&suspectIndex, "check-index", 0, "also verify and repair the files that hold the entry at this `index`")
+	command.Flags().BoolVar(&keepsIndex, "search-index", false, "also build the index with which --source answers a search by principal or resource")
 	requireFlags(command, "out")
 	return command
 }

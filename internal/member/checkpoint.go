@@ -61,7 +61,7 @@ func (m *member) registerAuditRoutes(checkpointFile *checkpoint.File) {
 		return checkpointFile.SelectNote(m.checkpoints.LatestNote(), m.ledger.Store.Tip().Header.LogSize)
 	}
 	m.server.Handle(logstore.RoutePrefix, logserver.NewHandler(logserver.Config{
-		Store: m.ledger.Store, LatestNote: getLatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
+		Store: m.ledger.Store, Indexer: m.indexer, LatestNote: getLatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
 		GetLogTime: func() time.Time { return m.status.Load().ExtrapolateLogTime(time.Since(m.startedAt)) },
 	}))
 }

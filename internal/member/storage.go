@@ -40,6 +40,7 @@ func (m *member) startStorage() error {
 	m.registerStorageMetrics(factory)
 	m.registerVerificationMetrics(factory)
 	m.startRetention(factory)
+	m.runStorageTask("search-index", factory, m.updateSearchIndex)
 	m.group.Go(func() error { m.checkSegmentFiles(); return nil })
 	completedAt := factory.NewGauge(prometheus.GaugeOpts{
 		Name: "bulwark_scrub_completed_time_seconds", Help: "Unix time at which this process last finished a scrub of the whole log, or 0.",

@@ -77,6 +77,7 @@ var layers = []layer{
 	{"internal/ledger/archive", storagePackages + "internal/resolver"},
 	{"internal/ledger/assignment", formatPackages},
 	{"internal/ledger internal/ledger/approverproof internal/ledger/statesync", ledgerPackages},
+	{"internal/ledger/searchindex", ledgerPackages + "internal/describe"},
 	{"internal/replica", replicaPackages},
 	{"internal/api/...", serverPackages},
 	{"internal/member", memberPackages},

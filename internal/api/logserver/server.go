@@ -1,5 +1,5 @@
 // Package logserver serves a member's log to auditors: the checkpoint, hash tiles,
-// entry bundles, stored frames and kept snapshots. docs/audit.md lists the routes.
+// entry bundles, stored frames, kept snapshots and answers to queries. docs/audit.md lists the routes.
 package logserver
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 // Config connects the endpoints to a member.
 type Config struct {
 	Store *logstore.Store
+	// Indexer, if set, answers queries.
+	Indexer *searchindex.Indexer
 	// LatestNote returns the checkpoint to serve, or nil if there is none yet.
 	LatestNote func() []byte
 	// GetLogTime returns the value of logstore.LogTimeHeader, or the zero time for logstore.UnknownLogTime.
@@ -52,6 +55,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("GET "+logstore.RoutePrefix+"tile/entries/", config.RequireAuditor(http.HandlerFunc(s.serveBundle)))
 	mux.Handle("GET "+logstore.RoutePrefix+"frames", config.RequireAuditor(http.HandlerFunc(s.serveFrames)))
 	mux.Handle("GET "+logstore.RoutePrefix+"snapshot", config.RequireAuditor(http.HandlerFunc(s.serveSnapshot)))
+	mux.Handle("GET "+logstore.RoutePrefix+"search", config.RequireAuditor(http.HandlerFunc(s.serveSearch)))
 	return mux
 }
 

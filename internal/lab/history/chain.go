@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -29,6 +31,8 @@ type chainWriter struct {
 	keys        []ed25519.PrivateKey
 	commitCount int
 	tree        merkle.Extension
+	// indexer is nil unless the history has a search index.
+	indexer *searchindex.Indexer
 }
 
 func newChainWriter(councilDirectory, path string, layout logstore.Layout) (*chainWriter, error) {
@@ -57,7 +61,11 @@ func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
 	for i, block := range blocks {
 		firstIndex := parent.LogSize + uint64(len(entries))
 		block.Epoch = parent.ChildEpoch()
-		if _, systemEntries := machine.Build(nil, state.BlockContext{Epoch: block.Epoch, Time: block.Time, FirstIndex: firstIndex}, nil); len(systemEntries) > 0 {
+		votes, err := w.listSearchVotes()
+		if err != nil {
+			return err
+		}
+		if _, systemEntries := machine.Build(nil, state.BlockContext{Epoch: block.Epoch, Time: block.Time, FirstIndex: firstIndex}, votes); len(systemEntries) > 0 {
 			block.Entries = append(systemEntries, block.Entries...)
 		}
 		block.LogSize = firstIndex + uint64(len(block.Entries))
@@ -86,11 +94,29 @@ func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
 	return err
 }
 
+// listSearchVotes returns a quorum's statements for the next search root, if its segment is sealed.
+func (w *chainWriter) listSearchVotes() (votes []*state.Input, _ error) {
+	if w.indexer == nil {
+		return nil, nil
+	}
+	directory := w.ledger.Machine.Directory()
+	next, found, err := w.indexer.ComputeNext(context.Background(), directory.ListSearchRoots())
+	for i := 0; found && i < len(w.signers); i++ {
+		statement, _ := directory.FindDueSearchRoot(w.signers[i], next)
+		votes = append(votes, state.NewStatementInput(w.signStatement(i, statement)))
+	}
+	return votes, err
+}
+
+func (w *chainWriter) signStatement(signerIndex int, statement certificate.Statement) certificate.SignedStatement {
+	signature := certificate.Signature(ed25519.Sign(w.keys[signerIndex], statement.SigningBytes(w.council.ID())))
+	return certificate.SignedStatement{Statement: statement, Signer: w.signers[signerIndex], Signature: signature}
+}
+
 // sealEpoch commits a block with a rejoin, which seals the epoch.
 func (w *chainWriter) sealEpoch() (certificate.Header, error) {
 	parent, frontier := w.ledger.Store.Tip().Header, w.ledger.Store.Frontier()
-	rejoin := certificate.SignedStatement{Statement: certificate.Statement{Kind: certificate.KindRejoin, Epoch: parent.ChildEpoch()}, Signer: w.signers[0]}
-	rejoin.Signature = certificate.Signature(ed25519.Sign(w.keys[0], rejoin.SigningBytes(parent.CouncilID)))
+	rejoin := w.signStatement(0, certificate.Statement{Kind: certificate.KindRejoin, Epoch: parent.ChildEpoch()})
 	blockContext := state.BlockContext{Epoch: rejoin.Epoch, Time: parent.Time.Add(minBlockInterval), FirstIndex: parent.LogSize}
 	layer, entries := w.ledger.Machine.Build(nil, blockContext, []*state.Input{state.NewRejoinInput(rejoin)})
 	frontier.AppendEntries(entries)

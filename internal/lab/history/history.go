@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -22,8 +23,11 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -48,6 +52,8 @@ type Options struct {
 	RetentionDays uint32
 	// SegmentBits, unless 0, gives segments of 1 << SegmentBits entries. Only the lab's benchmarks can open such a log.
 	SegmentBits uint8
+	// HasSearchIndex certifies the search index of each segment. Otherwise the members do so, at one segment in 20 s.
+	HasSearchIndex bool
 	// WorkerCount goroutines sign and decide requests. The default is GOMAXPROCS.
 	WorkerCount int
 	Logger      *slog.Logger
@@ -125,6 +131,9 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 	}
 	defer func() { err = errors.Join(err, writer.ledger.Close(), os.RemoveAll(workPath)) }()
 
+	if options.HasSearchIndex {
+		writer.indexer = searchindex.NewIndexer(writer.ledger.Store, searchindex.NewDirectory(disk.OS{}, filepath.Join(workPath, ledger.LogDirectory)), searchindex.Unthrottled)
+	}
 	options.WorkerCount = cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
 	// Each batch goes to both channels: to any worker, and in order to the writer.

@@ -1,8 +1,12 @@
 package history
 
 import (
+	"cmp"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,24 +49,67 @@ func BenchmarkDeletion(b *testing.B) {
 	b.ReportMetric(float64(segmentCount-len(local.Store.ListSealed())), "deleted")
 }
 
-// BenchmarkAuditor measures, against four idle members, the start of a shard and the update of a mirror that lacks almost nothing.
-func BenchmarkAuditor(b *testing.B) {
-	directory, layout := openHistory(b)
+// startAuditedMembers starts four members, and returns a function that makes a reader of them.
+func startAuditedMembers(t testing.TB, directory string, options member.Options) func() *audit.Reader {
 	for id := range certificate.MemberID(4) {
-		startMember(b, member.Options{Directory: provision.GetMemberPath(directory, id), Ledger: ledger.Options{Store: logstore.Options{Layout: layout}}})
+		options.Directory = provision.GetMemberPath(directory, id)
+		startMember(t, options)
 	}
 	councilClient, auditor, err := provision.Connect(directory, "auditor-0")
-	require.NoError(b, err)
-	defer councilClient.Close()
-	ctx, mirrorPath := b.Context(), b.TempDir()
-	newReader := func() *audit.Reader {
+	require.NoError(t, err)
+	t.Cleanup(func() { councilClient.Close() })
+	return func() *audit.Reader {
 		return audit.NewReader(audit.Config{
-			Council: councilClient.Council, Timeout: counciltest.Timeout, Layout: layout, Site: "any",
+			Council: councilClient.Council, Timeout: counciltest.Timeout, Layout: options.Ledger.Store.Layout, Site: "any",
 			Connect: func(id certificate.MemberID) (*http.Client, string, error) {
 				return councilClient.HTTPClient(auditor, id)
 			},
+			OnWarning: func(err error) { t.Log(err) },
 		})
 	}
+}
+
+// BenchmarkSearch needs a history with --search-index. It searches the indexed part for the median principal and resource
+// of its first entries, and for a pattern that needs a scan. The processor time includes the members'.
+func BenchmarkSearch(b *testing.B) {
+	directory, layout := openHistory(b)
+	newReader := startAuditedMembers(b, directory, member.Options{Ledger: ledger.Options{Store: logstore.Options{Layout: layout}}})
+	principals, resources := map[string]int{}, map[string]int{}
+	require.Value(newReader().Search(b.Context(), audit.Filter{Range: audit.Range{ToIndex: 300_000}, Outcome: certificate.OutcomeApproved}, func(record audit.Record) bool {
+		principals[record.Request.Principal]++
+		resources[record.Request.Resource]++
+		return true
+	}))
+	findMedian := func(counts map[string]int) string {
+		return slices.SortedFunc(maps.Keys(counts), func(x, y string) int { return cmp.Or(counts[x]-counts[y], cmp.Compare(x, y)) })[len(counts)/2]
+	}
+	intervalBits, resource := layout.SnapshotIntervalBits(), findMedian(resources)
+	indexed := audit.Range{ToIndex: require.Value(newReader().FetchTip(b.Context())).LogSize>>intervalBits<<intervalBits - 1<<layout.SegmentBits}
+	b.ReportMetric(float64(indexed.ToIndex), "entries")
+	for name, filter := range map[string]audit.Filter{
+		"principal": {Principal: findMedian(principals)}, "resource": {Resource: resource}, "scan": {Resource: "?" + resource[1:]},
+	} {
+		filter.Range = indexed
+		matchCount, previousTime := 0.0, readProcessorTime(b)
+		reportSeconds(b, name, func() {
+			require.Value(newReader().Search(b.Context(), filter, func(audit.Record) bool { matchCount++; return true }))
+		})
+		b.ReportMetric((readProcessorTime(b) - previousTime).Seconds(), name+"-cpu-s")
+		b.ReportMetric(matchCount, name+"-matches")
+	}
+}
+
+func readProcessorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkAuditor measures, against four idle members, the start of a shard and the update of a mirror that lacks almost nothing.
+func BenchmarkAuditor(b *testing.B) {
+	directory, layout := openHistory(b)
+	newReader := startAuditedMembers(b, directory, member.Options{Ledger: ledger.Options{Store: logstore.Options{Layout: layout}}})
+	ctx, mirrorPath := b.Context(), b.TempDir()
 	updateMirror := func(checksAll bool) {
 		mirror := require.Value(newReader().OpenMirror(mirrorPath))
 		defer mirror.Close()

@@ -112,19 +112,22 @@ func (h *History) CommitBlock(requests ...*certificate.Request) {
 
 // CommitBlockAfter orders requests. Some blocks get no QC of their own, so that some frames have none.
 func (h *History) CommitBlockAfter(interval time.Duration, requests ...*certificate.Request) {
-	tip := h.Chain.Tip
-	blockContext := state.BlockContext{Epoch: tip.ChildEpoch(), Time: tip.Time.Add(interval), FirstIndex: tip.LogSize}
 	var inputs []*state.Input
 	for _, request := range requests {
-		request.Principal, request.ID = cmp.Or(request.Principal, "admin"), certificate.NewRequestID(blockContext.Time.Time())
+		request.Principal, request.ID = cmp.Or(request.Principal, "admin"), certificate.NewRequestID(h.Chain.Tip.Time.Add(interval).Time())
 		require.NoError(h.test, request.Sign(h.Genesis.ID(), h.Signers[request.Principal]))
 		input, err := state.NewRequestInput(request.Encode())
 		require.NoError(h.test, err)
 		inputs = append(inputs, input)
 	}
-	layer, entries := h.Builder.Build(nil, blockContext, inputs)
-	if len(entries) < len(requests) {
-		h.test.Fatalf("block has %d entries for %d requests", len(entries), len(requests))
+	h.commitInputs(interval, inputs)
+}
+
+func (h *History) commitInputs(interval time.Duration, inputs []*state.Input) {
+	tip := h.Chain.Tip
+	layer, entries := h.Builder.Build(nil, state.BlockContext{Epoch: tip.ChildEpoch(), Time: tip.Time.Add(interval), FirstIndex: tip.LogSize}, inputs)
+	if len(entries) < len(inputs) {
+		h.test.Fatalf("block has %d entries for %d inputs", len(entries), len(inputs))
 	}
 	h.Builder.Commit(layer)
 	block := h.Chain.Append(interval, entries...)

@@ -1,0 +1,162 @@
+package searchindex
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+// An Indexer keeps the index files of a member's log. Only Answer is safe for concurrent use.
+type Indexer struct {
+	store     *logstore.Store
+	directory *Directory
+	throttle  logstore.Throttle
+	// stored has the first heights of the segments with a file. It is nil until the directory has been listed.
+	stored map[uint64]bool
+	// unbuildable holds the segments that refer to a deleted entry.
+	unbuildable map[uint64]bool
+}
+
+// NewIndexer returns the Indexer of store, whose files are in directory. throttle paces Build. It does no I/O.
+func NewIndexer(store *logstore.Store, directory *Directory, throttle logstore.Throttle) *Indexer {
+	return &Indexer{store: store, directory: directory, throttle: throttle, unbuildable: make(map[uint64]bool)}
+}
+
+// GetEndHeight returns the height of the first block that no root of certified covers.
+func GetEndHeight(certified []state.SearchRoot) uint64 {
+	if len(certified) == 0 {
+		return 0
+	}
+	return certified[len(certified)-1].EndHeight
+}
+
+// ComputeNext returns the root of the index that follows those which the log has certified. found is false unless the next segment is
+// sealed and stored. If the segment or an entry to which it refers is deleted, the root is zero, so that the later ones can be certified.
+func (x *Indexer) ComputeNext(ctx context.Context, certified []state.SearchRoot) (next state.SearchRoot, found bool, err error) {
+	height := GetEndHeight(certified)
+	if start := x.store.GetStart(); height < start.BlockCount {
+		return state.SearchRoot{EndHeight: start.BlockCount, EndIndex: start.LogSize}, true, nil
+	}
+	segment, found := x.findSegment(height)
+	if !found {
+		return next, false, nil
+	}
+	next = state.SearchRoot{EndHeight: segment.End.BlockCount, EndIndex: segment.End.LogSize}
+	if x.unbuildable[segment.Start.BlockCount] {
+		return next, true, nil
+	}
+	next.Root, _, err = x.directory.Check(height)
+	if logstore.IsMissing(err) {
+		next.Root, err = x.buildFile(ctx, segment.SegmentRange)
+	}
+	return next, err == nil, err
+}
+
+// findSegment returns the sealed segment that starts at height.
+func (x *Indexer) findSegment(height uint64) (logstore.SealedSegment, bool) {
+	sealed := x.store.ListSealed()
+	i, found := slices.BinarySearchFunc(sealed, height, func(segment logstore.SealedSegment, height uint64) int {
+		return cmp.Compare(segment.Start.BlockCount, height)
+	})
+	if !found {
+		return logstore.SealedSegment{}, false
+	}
+	return sealed[i], true
+}
+
+// buildFile returns a zero root for a segment that refers to a deleted entry.
+func (x *Indexer) buildFile(ctx context.Context, segment logstore.SegmentRange) (certificate.Hash, error) {
+	reader := x.store.NewReader(ctx, nil)
+	file, err := Build(ctx, segment, x.store, func(index uint64) ([]byte, error) {
+		entries, err := reader.ReadEntries(index, index+1)
+		if err != nil {
+			return nil, err
+		}
+		return entries[0], nil
+	}, x.throttle)
+	if errors.Is(err, logstore.ErrDeleted) {
+		x.unbuildable[segment.Start.BlockCount] = true
+		return certificate.Hash{}, nil
+	}
+	if err == nil {
+		err = x.directory.Put(segment.Start.BlockCount, file)
+	}
+	if err != nil {
+		return certificate.Hash{}, fmt.Errorf("build the search index of %s: %w", segment.FileName(), err)
+	}
+	if x.stored != nil {
+		x.stored[segment.Start.BlockCount] = true
+	}
+	return ReadRoot(file)
+}
+
+// Maintain removes the files of deleted and evicted segments, checks a random file, and builds the newest that is missing
+// below endHeight. hasBuilt means that another may be missing.
+func (x *Indexer) Maintain(ctx context.Context, endHeight uint64) (hasBuilt bool, err error) {
+	if x.stored == nil {
+		x.stored, err = x.directory.List()
+		if err != nil {
+			return false, err
+		}
+	}
+	sealed := x.store.ListSealed()
+	if err := x.removeUnused(sealed, endHeight); err != nil || len(sealed) == 0 {
+		return false, err
+	}
+	if height := sealed[rand.IntN(len(sealed))].Start.BlockCount; x.stored[height] {
+		if _, _, err := x.directory.Check(height); logstore.IsMissing(err) {
+			delete(x.stored, height)
+		}
+	}
+	var failure error
+	for _, segment := range slices.Backward(sealed) {
+		if segment.IsEvicted || segment.End.BlockCount > endHeight || x.stored[segment.Start.BlockCount] || x.unbuildable[segment.Start.BlockCount] {
+			continue
+		}
+		// A segment that awaits a repair, or the backfill of an entry to which it refers, must not hold up the others for long.
+		_, err := x.buildFile(ctx, segment.SegmentRange)
+		if !logstore.IsMissing(err) || failure != nil {
+			return err == nil, err
+		}
+		failure = err
+	}
+	return false, failure
+}
+
+func (x *Indexer) removeUnused(sealed []logstore.SealedSegment, endHeight uint64) error {
+	var unused []uint64
+	for _, segment := range sealed {
+		if segment.IsEvicted && segment.End.BlockCount <= endHeight && x.stored[segment.Start.BlockCount] {
+			unused = append(unused, segment.Start.BlockCount)
+		}
+	}
+	start := x.store.GetStart()
+	for height := range x.stored {
+		if height < start.BlockCount {
+			unused = append(unused, height)
+		}
+	}
+	for _, height := range unused {
+		if err := x.directory.Remove(height); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		delete(x.stored, height)
+	}
+	return nil
+}
+
+// Answer answers query for the segment that starts at height. It refuses an evicted one, which its holders serve faster.
+func (x *Indexer) Answer(ctx context.Context, height uint64, query Query, throttle logstore.Throttle) ([]byte, error) {
+	if segment, found := x.findSegment(height); !found || segment.IsEvicted {
+		return nil, fmt.Errorf("no local segment starts at height %d: %w", height, logstore.ErrUnavailable)
+	}
+	return x.directory.BuildAnswer(ctx, height, x.store, query, throttle)
+}

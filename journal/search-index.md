@@ -1,0 +1,22 @@
+# Queries from which no member can hide a match
+
+**Problem.** A search verified every entry in its range, because a member's own index could leave a match out. Seven years took days.
+
+**Decision.** Members build an index of each sealed segment outside consensus, and log its root in a statement. The state keeps a root once a quorum of one membership has stated it.
+The auditor takes the roots from a certified snapshot, and checks any single member's answer against them.
+
+| Choice | Reason |
+|---|---|
+| The root is logged after the seal, and is in no header. | No vote waits for an index, and the logs of earlier releases get one too. |
+| Names hash to 32,768 buckets, and a bucket has one digest over its entries. | Any principal can invent names, so their number must not size the index. One digest proves a bucket complete without a Merkle path for each entry. |
+| An entry whose subject is unknown, and all governance, is in a bucket that every query reads. | The filters stay in the auditor's program, and may change. The index need only give a superset of their matches. |
+| A refusal such as `not_pending` goes with the request of that ID in its segment. | In the common bucket, each late review would cost every query a search for its request. |
+| A dense bucket is proved dense, and scanned. | A principal who floods a bucket makes a query as slow as it was before, and no slower. |
+| A member can change its statement after ten minutes. | Members that delete at different times state different roots for a moment. The gap bounds a faulty member's entries. |
+| A segment that is deleted, or refers to a deleted entry, gets a zero root. | Roots are certified in order, so it would block all later ones. |
+
+The buckets of an entry belong to rules version 5. `TestRootAndBucketsAreFixed` pins a root, since a change in `describe` would otherwise split a council of two releases.
+
+**Not done.** `report --principal` needs the leases and freezes of all principals, and the uses of what a principal reviewed, so it still scans. The archive has no index files.
+A segment that no quorum can read stops the certification of all later ones, which are then scanned.
+The roots take 48 bytes of the state for each segment, 3 MB after seven years, and stay after a deletion. A query makes one request for each segment.
