@@ -3306,6 +3306,202 @@ func (x *ListResourcesResponse) GetNextName() string {
 	return ""
 }
 
+type ListOperationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest resource to return.
+	StartName string `protobuf:"bytes,1,opt,name=start_name,json=startName,proto3" json:"start_name,omitempty"`
+	// The most operations to return. 0 and anything above 512 mean 512.
+	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Selects the resources whose names start with it.
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Selects the freezes in place of the leases.
+	ListsFreezes  bool `protobuf:"varint,4,opt,name=lists_freezes,json=listsFreezes,proto3" json:"lists_freezes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOperationsRequest) Reset() {
+	*x = ListOperationsRequest{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOperationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOperationsRequest) ProtoMessage() {}
+
+func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
+func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ListOperationsRequest) GetStartName() string {
+	if x != nil {
+		return x.StartName
+	}
+	return ""
+}
+
+func (x *ListOperationsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListOperationsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListOperationsRequest) GetListsFreezes() bool {
+	if x != nil {
+		return x.ListsFreezes
+	}
+	return false
+}
+
+type ListOperationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the byte order of their resources.
+	Operations []*ActiveOperation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The start_name of the next page, or empty after the last.
+	NextName      string `protobuf:"bytes,2,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOperationsResponse) Reset() {
+	*x = ListOperationsResponse{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOperationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOperationsResponse) ProtoMessage() {}
+
+func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
+func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *ListOperationsResponse) GetNextName() string {
+	if x != nil {
+		return x.NextName
+	}
+	return ""
+}
+
+type ActiveOperation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	// Empty for a freeze.
+	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The approval since which it has been in force, or 0 if that is unknown.
+	StartIndex    uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	ExpiresAtUs   int64  `protobuf:"varint,4,opt,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActiveOperation) Reset() {
+	*x = ActiveOperation{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActiveOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActiveOperation) ProtoMessage() {}
+
+func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
+func (*ActiveOperation) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ActiveOperation) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *ActiveOperation) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ActiveOperation) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *ActiveOperation) GetExpiresAtUs() int64 {
+	if x != nil {
+		return x.ExpiresAtUs
+	}
+	return 0
+}
+
 type Resource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3317,7 +3513,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3525,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3538,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Resource) GetName() string {
@@ -3383,7 +3579,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3591,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3604,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3473,7 +3669,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3681,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3694,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3787,7 +3983,24 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"h\n" +
 	"\x15ListResourcesResponse\x122\n" +
 	"\tresources\x18\x01 \x03(\v2\x14.bulwark.v1.ResourceR\tresources\x12\x1b\n" +
-	"\tnext_name\x18\x02 \x01(\tR\bnextName\">\n" +
+	"\tnext_name\x18\x02 \x01(\tR\bnextName\"\x90\x01\n" +
+	"\x15ListOperationsRequest\x12\x1d\n" +
+	"\n" +
+	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12#\n" +
+	"\rlists_freezes\x18\x04 \x01(\bR\flistsFreezes\"r\n" +
+	"\x16ListOperationsResponse\x12;\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2\x1b.bulwark.v1.ActiveOperationR\n" +
+	"operations\x12\x1b\n" +
+	"\tnext_name\x18\x02 \x01(\tR\bnextName\"\x8a\x01\n" +
+	"\x0fActiveOperation\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1f\n" +
+	"\vstart_index\x18\x03 \x01(\x04R\n" +
+	"startIndex\x12\"\n" +
+	"\rexpires_at_us\x18\x04 \x01(\x03R\vexpiresAtUs\">\n" +
 	"\bResource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -3822,7 +4035,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x16REASON_UNAUTHENTICATED\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\x91\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xea\n" +
 	"\n" +
 	"\x0eCouncilService\x12?\n" +
 	"\x06Submit\x12\x19.bulwark.v1.SubmitRequest\x1a\x1a.bulwark.v1.SubmitResponse\x12U\n" +
@@ -3843,7 +4056,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x06DryRun\x12\x19.bulwark.v1.DryRunRequest\x1a\x1a.bulwark.v1.DryRunResponse\x12H\n" +
 	"\tGetPolicy\x12\x1c.bulwark.v1.GetPolicyRequest\x1a\x1d.bulwark.v1.GetPolicyResponse\x12W\n" +
 	"\x0eListPrincipals\x12!.bulwark.v1.ListPrincipalsRequest\x1a\".bulwark.v1.ListPrincipalsResponse\x12T\n" +
-	"\rListResources\x12 .bulwark.v1.ListResourcesRequest\x1a!.bulwark.v1.ListResourcesResponse\x12?\n" +
+	"\rListResources\x12 .bulwark.v1.ListResourcesRequest\x1a!.bulwark.v1.ListResourcesResponse\x12W\n" +
+	"\x0eListOperations\x12!.bulwark.v1.ListOperationsRequest\x1a\".bulwark.v1.ListOperationsResponse\x12?\n" +
 	"\x06Search\x12\x19.bulwark.v1.SearchRequest\x1a\x1a.bulwark.v1.SearchResponseB?Z=github.com/bulwark-council/bulwark/proto/bulwark/v1;bulwarkv1b\x06proto3"
 
 var (
@@ -3859,7 +4073,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -3906,11 +4120,14 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*PrincipalKey)(nil),           // 42: bulwark.v1.PrincipalKey
 	(*ListResourcesRequest)(nil),   // 43: bulwark.v1.ListResourcesRequest
 	(*ListResourcesResponse)(nil),  // 44: bulwark.v1.ListResourcesResponse
-	(*Resource)(nil),               // 45: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 46: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 47: bulwark.v1.SearchResponse
-	nil,                            // 48: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 49: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*ListOperationsRequest)(nil),  // 45: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil), // 46: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),        // 47: bulwark.v1.ActiveOperation
+	(*Resource)(nil),               // 48: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 49: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 50: bulwark.v1.SearchResponse
+	nil,                            // 51: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 52: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -3927,54 +4144,57 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	19, // 11: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
 	19, // 12: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
 	2,  // 13: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	48, // 14: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	49, // 15: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	51, // 14: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	52, // 15: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 	39, // 16: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
 	42, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
 	40, // 18: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
 	41, // 19: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
 	40, // 20: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
 	40, // 21: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	45, // 22: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 23: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 24: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	12, // 25: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 26: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	14, // 27: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	16, // 28: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	21, // 29: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	23, // 30: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	25, // 31: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	27, // 32: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	29, // 33: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	31, // 34: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	33, // 35: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	35, // 36: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	37, // 37: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	43, // 38: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	46, // 39: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 40: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 41: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	13, // 42: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 43: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	15, // 44: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	17, // 45: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	22, // 46: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	24, // 47: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	26, // 48: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	28, // 49: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	30, // 50: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	32, // 51: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	34, // 52: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	36, // 53: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	38, // 54: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	44, // 55: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	47, // 56: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	40, // [40:57] is the sub-list for method output_type
-	23, // [23:40] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	48, // 22: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	47, // 23: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	3,  // 24: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 25: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	12, // 26: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 27: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	14, // 28: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	16, // 29: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	21, // 30: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	23, // 31: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	25, // 32: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	27, // 33: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	29, // 34: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	31, // 35: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	33, // 36: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	35, // 37: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	37, // 38: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	43, // 39: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	45, // 40: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	49, // 41: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 42: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 43: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	13, // 44: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 45: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	15, // 46: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	17, // 47: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	22, // 48: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	24, // 49: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	26, // 50: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	28, // 51: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	30, // 52: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	32, // 53: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	34, // 54: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	36, // 55: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	38, // 56: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	44, // 57: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	46, // 58: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	50, // 59: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	42, // [42:60] is the sub-list for method output_type
+	24, // [24:42] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -3990,7 +4210,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

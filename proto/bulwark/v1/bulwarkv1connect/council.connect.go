@@ -80,6 +80,9 @@ const (
 	// CouncilServiceListResourcesProcedure is the fully-qualified name of the CouncilService's
 	// ListResources RPC.
 	CouncilServiceListResourcesProcedure = "/bulwark.v1.CouncilService/ListResources"
+	// CouncilServiceListOperationsProcedure is the fully-qualified name of the CouncilService's
+	// ListOperations RPC.
+	CouncilServiceListOperationsProcedure = "/bulwark.v1.CouncilService/ListOperations"
 	// CouncilServiceSearchProcedure is the fully-qualified name of the CouncilService's Search RPC.
 	CouncilServiceSearchProcedure = "/bulwark.v1.CouncilService/Search"
 )
@@ -121,6 +124,8 @@ type CouncilServiceClient interface {
 	ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error)
 	// Reader, an administrator or auditor. ListResources lists the registered resources.
 	ListResources(context.Context, *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error)
+	// Reader. ListOperations lists the leases or the freezes in force.
+	ListOperations(context.Context, *v1.ListOperationsRequest) (*v1.ListOperationsResponse, error)
 	// Reader. Search scans the log backwards for entries that the reader may read.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 }
@@ -232,6 +237,12 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(councilServiceMethods.ByName("ListResources")),
 			connect.WithClientOptions(opts...),
 		),
+		listOperations: connect.NewClient[v1.ListOperationsRequest, v1.ListOperationsResponse](
+			httpClient,
+			baseURL+CouncilServiceListOperationsProcedure,
+			connect.WithSchema(councilServiceMethods.ByName("ListOperations")),
+			connect.WithClientOptions(opts...),
+		),
 		search: connect.NewClient[v1.SearchRequest, v1.SearchResponse](
 			httpClient,
 			baseURL+CouncilServiceSearchProcedure,
@@ -259,6 +270,7 @@ type councilServiceClient struct {
 	getPolicy      *connect.Client[v1.GetPolicyRequest, v1.GetPolicyResponse]
 	listPrincipals *connect.Client[v1.ListPrincipalsRequest, v1.ListPrincipalsResponse]
 	listResources  *connect.Client[v1.ListResourcesRequest, v1.ListResourcesResponse]
+	listOperations *connect.Client[v1.ListOperationsRequest, v1.ListOperationsResponse]
 	search         *connect.Client[v1.SearchRequest, v1.SearchResponse]
 }
 
@@ -398,6 +410,15 @@ func (c *councilServiceClient) ListResources(ctx context.Context, req *v1.ListRe
 	return nil, err
 }
 
+// ListOperations calls bulwark.v1.CouncilService.ListOperations.
+func (c *councilServiceClient) ListOperations(ctx context.Context, req *v1.ListOperationsRequest) (*v1.ListOperationsResponse, error) {
+	response, err := c.listOperations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Search calls bulwark.v1.CouncilService.Search.
 func (c *councilServiceClient) Search(ctx context.Context, req *v1.SearchRequest) (*v1.SearchResponse, error) {
 	response, err := c.search.CallUnary(ctx, connect.NewRequest(req))
@@ -444,6 +465,8 @@ type CouncilServiceHandler interface {
 	ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error)
 	// Reader, an administrator or auditor. ListResources lists the registered resources.
 	ListResources(context.Context, *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error)
+	// Reader. ListOperations lists the leases or the freezes in force.
+	ListOperations(context.Context, *v1.ListOperationsRequest) (*v1.ListOperationsResponse, error)
 	// Reader. Search scans the log backwards for entries that the reader may read.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 }
@@ -551,6 +574,12 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 		connect.WithSchema(councilServiceMethods.ByName("ListResources")),
 		connect.WithHandlerOptions(opts...),
 	)
+	councilServiceListOperationsHandler := connect.NewUnaryHandlerSimple(
+		CouncilServiceListOperationsProcedure,
+		svc.ListOperations,
+		connect.WithSchema(councilServiceMethods.ByName("ListOperations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	councilServiceSearchHandler := connect.NewUnaryHandlerSimple(
 		CouncilServiceSearchProcedure,
 		svc.Search,
@@ -591,6 +620,8 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 			councilServiceListPrincipalsHandler.ServeHTTP(w, r)
 		case CouncilServiceListResourcesProcedure:
 			councilServiceListResourcesHandler.ServeHTTP(w, r)
+		case CouncilServiceListOperationsProcedure:
+			councilServiceListOperationsHandler.ServeHTTP(w, r)
 		case CouncilServiceSearchProcedure:
 			councilServiceSearchHandler.ServeHTTP(w, r)
 		default:
@@ -664,6 +695,10 @@ func (UnimplementedCouncilServiceHandler) ListPrincipals(context.Context, *v1.Li
 
 func (UnimplementedCouncilServiceHandler) ListResources(context.Context, *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListResources is not implemented"))
+}
+
+func (UnimplementedCouncilServiceHandler) ListOperations(context.Context, *v1.ListOperationsRequest) (*v1.ListOperationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListOperations is not implemented"))
 }
 
 func (UnimplementedCouncilServiceHandler) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {
