@@ -31,12 +31,19 @@ func (e *Entry) DescribeReason() string {
 	}
 	noun, isCitation := citationNouns[e.Request.Kind]
 	switch {
+	case e.Request.Kind == RequestRedeem && e.Decision.IsBeforeUseWindow():
+		return "the approval's use window has not started"
 	case isCitation && e.Decision.Reason == ReasonForbidden:
 		return "a policy forbids this " + noun
 	case isCitation && e.Decision.Reason == ReasonNoPermit:
 		return "no policy permits this " + noun
 	}
 	return e.Decision.Describe()
+}
+
+// IsBeforeUseWindow reports whether d, the decision of a redemption, denies it only because the approval's NotBefore is later.
+func (d *Decision) IsBeforeUseWindow() bool {
+	return d.Reason == ReasonForbidden && len(d.PolicyIDs) == 0
 }
 
 // Describe returns the description of the reason, made more specific where d allows that.

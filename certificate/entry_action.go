@@ -18,7 +18,7 @@ type ActionSummary struct {
 }
 
 // PeekAction is PeekEntry for bulk reads of certified actions. It validates no
-// field, and reports false for every other entry, for a fleet and for an action with an Assertion.
+// field, and reports false for every other entry, for a fleet and for an action with an Assertion or a NotBefore.
 func PeekAction(data []byte, action *ActionSummary) bool {
 	var err error
 	action.EntrySummary, err = PeekEntry(data)

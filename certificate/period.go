@@ -99,3 +99,11 @@ func (g *RoleGrant) write(builder *cryptobyte.Builder) {
 func (g *RoleGrant) read(input *cryptobyte.String) bool {
 	return codec.ReadString8(input, &g.Role) && g.Period.read(input)
 }
+
+// GetWindowStart returns NotBefore, or the zero time if r has none.
+func (r *Request) GetWindowStart() time.Time {
+	if r.NotBefore == 0 {
+		return time.Time{}
+	}
+	return r.NotBefore.Time()
+}

@@ -18,6 +18,7 @@ const (
 
 	flagUrgent     = 1 << 0
 	flagBreakGlass = 1 << 1
+	flagNotBefore  = 1 << 2
 )
 
 // RequestKind says what a principal asks for.
@@ -26,7 +27,7 @@ type RequestKind uint8
 // The kinds of request, with the fields that each uses besides the common ones.
 const (
 	// RequestAction asks for approval of Action on Resource, or on each of Resources,
-	// with Context, for at most ValiditySeconds. It may set BreakGlass.
+	// with Context, for at most ValiditySeconds. It may set BreakGlass or NotBefore.
 	RequestAction RequestKind = iota + 1
 	// RequestReview approves or denies (Approve) the pending request Target.
 	RequestReview
@@ -90,6 +91,8 @@ type Request struct {
 	Context   Context     `json:"context,omitzero"`
 	// ValiditySeconds shortens the use window that the policy gives; 0 accepts it.
 	ValiditySeconds uint32 `json:"validity_seconds,omitzero"`
+	// NotBefore, unless 0, is the start of the use window. The decision's ValiditySeconds then includes the wait. It needs Rules5.
+	NotBefore Timestamp `json:"not_before_us,omitzero"`
 
 	Target  Target `json:"target,omitzero"`
 	Approve bool   `json:"approve,omitzero"`
@@ -168,7 +171,7 @@ func (r *Request) Encode() []byte {
 
 // estimateSize returns an upper bound of the encoded size.
 func (r *Request) estimateSize() int {
-	const fixedSize = 1 + 1 + 16 + 1 + 4 + 1 + 2 + (1 + 16 + 32 + 2) + 64
+	const fixedSize = 1 + 1 + 16 + 1 + 4 + 1 + 2 + (1 + 16 + 32 + 2) + 8 + 64
 	return fixedSize + len(r.Principal) + len(r.Justification) + len(r.Action) + len(r.Resource) + len(r.Context.encoded) +
 		len(r.Resources.encoded) + len(r.Target.Principal) + len(r.Certificate) + len(r.Payload) + len(r.Parts)*len(Hash{}) + r.Assertion.getEncodedSize()
 }
@@ -185,6 +188,9 @@ func (r *Request) writeUnsigned(builder *cryptobyte.Builder) {
 	}
 	if r.BreakGlass {
 		flags |= flagBreakGlass
+	}
+	if r.NotBefore != 0 {
+		flags |= flagNotBefore
 	}
 	builder.AddUint8(flags)
 	codec.AddBytes16(builder, []byte(r.Justification))
@@ -203,6 +209,9 @@ func (r *Request) writeUnsigned(builder *cryptobyte.Builder) {
 			codec.AddString8(builder, r.Resource)
 		}
 		r.Context.Write(builder)
+		if r.NotBefore != 0 {
+			builder.AddUint64(uint64(r.NotBefore))
+		}
 	case RequestReview:
 		codec.AddBool(builder, r.Approve)
 	case RequestRedeem, RequestRevoke:
@@ -254,10 +263,11 @@ func (r *Request) UnmarshalBinary(data []byte) error {
 func (r *Request) read(input *cryptobyte.String) bool {
 	var version, flags uint8
 	ok := input.ReadUint8(&version) && codec.ReadByte(input, &r.Kind) && input.CopyBytes(r.ID[:]) && codec.ReadString8(input, &r.Principal) &&
-		input.ReadUint32((*uint32)(&r.KeyID)) && input.ReadUint8(&flags) && flags <= flagUrgent|flagBreakGlass &&
+		input.ReadUint32((*uint32)(&r.KeyID)) && input.ReadUint8(&flags) && flags <= flagUrgent|flagBreakGlass|flagNotBefore &&
 		readString16(input, &r.Justification)
 	r.Urgent, r.BreakGlass = flags&flagUrgent != 0, flags&flagBreakGlass != 0
-	return ok && r.readBody(input, version == fleetRequestVersion) && r.getVersion() == version && r.readSignature(input)
+	return ok && r.readBody(input, version == fleetRequestVersion) && r.getVersion() == version &&
+		(flags&flagNotBefore == 0 || codec.ReadInt64(input, &r.NotBefore) && r.NotBefore != 0) && r.readSignature(input)
 }
 
 // readSignature takes the bytes before the last 64, if there are any, for an assertion.

@@ -87,10 +87,13 @@ func (r *Request) validateFields() error {
 	if r.BreakGlass && r.Kind != RequestAction {
 		return fmt.Errorf("a %s request cannot use break-glass", r.Kind)
 	}
+	if r.NotBefore != 0 && (r.Kind != RequestAction || r.BreakGlass) {
+		return errors.New("only an action without break-glass can have a start of its use window")
+	}
 	if r.BreakGlass && strings.Trim(r.Justification, " \t\r\n") == "" {
 		return errors.New("a break-glass request needs a justification")
 	}
-	return errors.Join(r.ID.Validate(), ValidateName("principal", r.Principal), r.validateBody(), r.Assertion.Validate())
+	return errors.Join(r.ID.Validate(), ValidateName("principal", r.Principal), r.validateBody(), r.Assertion.Validate(), Period{StartsAt: r.NotBefore}.Validate())
 }
 
 func (r *Request) validateBody() error {

@@ -22,7 +22,9 @@ func (c *Client) ListEventsWithRoles(ctx context.Context, signer Signer, startIn
 	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
 	lists, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
 		for start := startIndex; start < endIndex; {
-			response, err := e.getService().ListEvents(ctx, &bulwarkv1.ListEventsRequest{StartIndex: start, EndIndex: endIndex, IncludesSuspensions: true, RequiredRoles: requiredRoles})
+			response, err := e.getService().ListEvents(ctx, &bulwarkv1.ListEventsRequest{
+				StartIndex: start, EndIndex: endIndex, IncludesSuspensions: true, IncludesRules5Requests: true, RequiredRoles: requiredRoles,
+			})
 			if err != nil {
 				return nil, claimNothing, err
 			}
@@ -52,7 +54,7 @@ func (c *Client) ListEventsWithRoles(ctx context.Context, signer Signer, startIn
 // FindOldestPending returns the first result of ListPending, or nil. It reads one page from each member.
 func (c *Client) FindOldestPending(ctx context.Context, signer Signer) (*Result, error) {
 	pending, err := c.listPending(ctx, signer, func(ctx context.Context, e *endpoint, _ uint64) (page, error) {
-		response, err := e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{IncludesFleets: true})
+		response, err := e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{IncludesFleets: true, IncludesRules5Requests: true})
 		return &bulwarkv1.ListPendingResponse{Certificates: response.GetCertificates()}, err
 	})
 	if len(pending) == 0 {

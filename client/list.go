@@ -29,7 +29,7 @@ type page interface {
 // or can review; for an auditor, all of them. No member can hide one.
 func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, error) {
 	return c.listPending(ctx, signer, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
-		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start, IncludesFleets: true})
+		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start, IncludesFleets: true, IncludesRules5Requests: true})
 	})
 }
 

@@ -62,7 +62,7 @@ func (c *Client) SearchWithFilter(ctx context.Context, signer Signer, filter Sea
 		endIndex = logSize
 	}
 	request := &bulwarkv1.SearchRequest{
-		EndIndex: endIndex, MinLogSize: logSize, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates, IncludesFleets: true,
+		EndIndex: endIndex, MinLogSize: logSize, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates, IncludesFleets: true, IncludesRules5Requests: true,
 		StartTimeUs: encodeTimeLimit(filter.Since), EndTimeUs: encodeTimeLimit(filter.Until),
 	}
 	fetchPage := func(ctx context.Context, e *endpoint) (*SearchPage, error) {

@@ -45,9 +45,23 @@ type DeniedError struct {
 	Reason certificate.Reason
 	// IsLate means that this call used the approval up, but learned so too late to act.
 	IsLate bool
+	// NotBefore is set if the only obstacle is that the use window starts then.
+	NotBefore time.Time
+}
+
+// newDeniedError describes decision, which denies a redemption of the certified entry approval.
+func newDeniedError(decision *certificate.Decision, approval []byte) *DeniedError {
+	denied := &DeniedError{Reason: decision.Reason}
+	if entry, err := certificate.ParseEntry(approval); err == nil && decision.IsBeforeUseWindow() {
+		denied.NotBefore = entry.Request.NotBefore.Time()
+	}
+	return denied
 }
 
 func (e *DeniedError) Error() string {
+	if !e.NotBefore.IsZero() {
+		return fmt.Sprintf("%v (%s): the approval's use window starts at %s", ErrDenied, e.Reason, e.NotBefore.Format(time.RFC3339))
+	}
 	if e.IsLate {
 		return fmt.Sprintf("%v (%s): the approval is used, but it may have expired before the council's answer arrived; request a new one", ErrDenied, e.Reason)
 	}
@@ -137,7 +151,7 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 		return nil, err
 	}
 	if decision := redemption.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
-		return nil, &DeniedError{Reason: decision.Reason}
+		return nil, newDeniedError(&decision, approval.Entry)
 	}
 	// A member could have held the certificate back. The council's time now is at
 	// most the redemption's plus the duration of the call. That bound counts a stall
@@ -223,7 +237,7 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 		}
 	default:
 	}
-	return &DeniedError{Reason: explanation.Decision.Reason}
+	return newDeniedError(&explanation.Decision, approval.Entry)
 }
 
 // verifyApproval returns the approval under the client's latest membership. It

@@ -70,6 +70,7 @@ permit (principal in Role::"manager", action == Action::"lease.break", resource)
 @passkeys("1 per portal")
 @reviewers("2 engineer")
 @review_period("24h")
+@max_delay("7d")
 @validity("1h")
 permit (principal in Role::"engineer", action == Action::"firmware.push", resource in Resource::"rtu");
 

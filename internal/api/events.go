@@ -32,7 +32,7 @@ func (s service) ListEvents(ctx context.Context, message *bulwarkv1.ListEventsRe
 			return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s does not have the role %.64q", caller.Name, role)
 		}
 	}
-	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end, message.GetIncludesSuspensions())
+	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end, message)
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)
 	}
@@ -57,7 +57,7 @@ func (s *Server) waitForLogSize(ctx context.Context, logSize uint64) bool {
 }
 
 // scanEvents returns the indexes of at most a page of events in [start, end), and the index at which it stopped.
-func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint64, includesSuspensions bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
+func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint64, message *bulwarkv1.ListEventsRequest) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
 	ctx, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, 0, overloadedRefusal
@@ -69,8 +69,8 @@ func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint6
 			return nil, 0, s.convertStoreError(err)
 		}
 		for _, encoded := range entries {
-			if event := certificate.FindEvent(encoded); event != "" && (includesSuspensions || event != certificate.EventPrincipalSuspended) {
-				isReadable, err := s.mayReadEvent(ctx, caller, encoded)
+			if event := certificate.FindEvent(encoded); event != "" && (message.GetIncludesSuspensions() || event != certificate.EventPrincipalSuspended) {
+				isReadable, err := s.mayReadEvent(ctx, caller, encoded, message.GetIncludesRules5Requests())
 				if err != nil {
 					return nil, 0, s.convertStoreError(err)
 				}
@@ -87,10 +87,13 @@ func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint6
 }
 
 // mayReadEvent fails if it cannot read the log, since the caller would never learn of an event that is left out.
-func (s *Server) mayReadEvent(ctx context.Context, caller reader, encoded []byte) (bool, error) {
+func (s *Server) mayReadEvent(ctx context.Context, caller reader, encoded []byte, includesRules5Requests bool) (bool, error) {
 	entry, err := certificate.ParseEntry(encoded)
 	if err != nil {
 		return false, err
+	}
+	if request := entry.Request; request != nil && request.NeedsRules5() && !request.BreakGlass && !includesRules5Requests {
+		return false, nil
 	}
 	return s.mayReadEntry(ctx, caller, entry)
 }

@@ -41,7 +41,7 @@ func (s *Server) findPendingPage(ctx context.Context, caller reader, message *bu
 		if len(indexes) > maxPageLength || ctx.Err() != nil {
 			break
 		}
-		if pending.Request.IsFleet() && !message.GetIncludesFleets() {
+		if pending.Request.IsFleet() && !message.GetIncludesFleets() || pending.Request.NeedsRules5() && !message.GetIncludesRules5Requests() {
 			continue
 		}
 		if caller.HasRole(certificate.RoleAuditor) || pending.Request.Principal == caller.Name || caller.directory.CanReview(caller.Principal, pending) ||

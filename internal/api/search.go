@@ -36,7 +36,8 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	}
 	terms := describe.FoldTerms(message.GetTerms())
 	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(ctx context.Context, index uint64, entry *certificate.Entry) (bool, *bulwarkv1.Refusal) {
-		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() {
+		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() ||
+			entry.Request.NeedsRules5() && !message.GetIncludesRules5Requests() {
 			return false, nil
 		}
 		isAllowed, refusal := s.mayAccessInSlot(ctx, caller, entry)

@@ -29,6 +29,7 @@ type ReportRow struct {
 	Justification string                  `json:"justification,omitzero"`
 	BreakGlass    bool                    `json:"break_glass"`
 	Urgent        bool                    `json:"urgent,omitzero"`
+	NotBefore     time.Time               `json:"not_before,omitzero"`
 	Changes       certificate.ChangeSet   `json:"changes,omitzero"`
 	// Reviews are all that the council accepted, including any that were replaced or did not count at the decision.
 	Reviews []ReportReview `json:"reviews"`
@@ -298,7 +299,7 @@ func (r *reporter) addRequest(record *Record) {
 	row := &ReportRow{
 		Index: record.Index, Time: record.BlockTime, Kind: request.Kind, Principal: request.Principal, ID: request.ID,
 		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
-		BreakGlass: request.BreakGlass, Urgent: request.Urgent, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
+		BreakGlass: request.BreakGlass, Urgent: request.Urgent, NotBefore: request.GetWindowStart(), Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
 		needsOperation: needsOperation,
 	}
 	row.setDecision(record, r.filter.Resource, r.ends)

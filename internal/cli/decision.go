@@ -25,7 +25,8 @@ type decisionReport struct {
 	*certificate.Request
 	certificate.Decision
 	// ID is zero in a dry run.
-	ID certificate.RequestID `json:"id,omitzero"`
+	ID       certificate.RequestID `json:"id,omitzero"`
+	StartsAt time.Time             `json:"not_before,omitzero"`
 	// ValiditySeconds is the decision's; the request has a field of the same name.
 	ValiditySeconds uint32    `json:"validity_seconds,omitzero"`
 	Index           uint64    `json:"index,omitzero"`
@@ -57,6 +58,7 @@ func newDecisionReport(entry *certificate.Entry, proof *certificate.Certificate)
 	if entry.IsApproval() || entry.Decision.Outcome == certificate.OutcomePending {
 		report.ExpiresAt = entry.ExpiresAt().Time()
 	}
+	report.StartsAt = entry.Request.GetWindowStart()
 	return report
 }
 
@@ -150,6 +152,9 @@ func addRequestFields(fields table, request *certificate.Request, uses map[strin
 	}
 	if request.ValiditySeconds != 0 {
 		fields.addField("requested validity", time.Duration(request.ValiditySeconds)*time.Second)
+	}
+	if request.NotBefore != 0 {
+		fields.addField("not before", formatDeadline(request.NotBefore.Time()))
 	}
 	if request.Urgent {
 		fields.addField("urgent", true)

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
 // actionFlags describe an action, for `request` and `sign request`.
@@ -15,6 +16,7 @@ type actionFlags struct {
 	context       recordFlags
 	validity      time.Duration
 	resourcesPath string
+	notBefore     string
 }
 
 func (f *actionFlags) addTo(command *cobra.Command) {
@@ -23,10 +25,12 @@ func (f *actionFlags) addTo(command *cobra.Command) {
 	flags.StringVar(&f.request.Action, "action", "", "the `action`, such as floodgate.open")
 	flags.StringVar(&f.request.Resource, "resource", "", "the `resource`, such as floodgate/north/0001")
 	flags.DurationVar(&f.validity, "validity", 0, "shorten the approval's use window to this (default: what the policy gives)")
+	flags.StringVar(&f.notBefore, "not-before", "", "start the approval's use window at this `time` in RFC 3339, within 24 hours unless the policy allows more")
 	flags.BoolVar(&f.request.Urgent, "urgent", false, "use the capacity reserved for the role "+certificate.RoleResponder)
 	flags.BoolVar(&f.request.BreakGlass, "break-glass", false, "waive reviewers where the policy grants that; needs --reason")
 	flags.StringVar(&f.resourcesPath, "resources-file", "", "request the action for every resource in this `file`, one a line, at most 2,000")
 	command.MarkFlagsMutuallyExclusive("resource", "resources-file")
+	command.MarkFlagsMutuallyExclusive("not-before", "break-glass")
 	command.MarkFlagsOneRequired("resource", "resources-file")
 	requireFlags(command, "action")
 }
@@ -48,6 +52,12 @@ func (f *actionFlags) buildRequest(command *cobra.Command, labels labelFlags) (r
 		return request, newUsageError("--validity must be between 1s and %v in whole seconds, not %v", certificate.MaxValidity, f.validity)
 	}
 	request.ValiditySeconds = uint32(f.validity / time.Second)
+	if f.notBefore != "" {
+		request.NotBefore, err = roster.ParseTime(f.notBefore)
+		if err != nil {
+			return request, newUsageError("--not-before: %v", err)
+		}
+	}
 	if request.BreakGlass && strings.TrimSpace(request.Justification) == "" {
 		return request, newUsageError("--break-glass needs --reason")
 	}

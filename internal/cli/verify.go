@@ -90,6 +90,8 @@ func verifyDecision(council *certificate.Council, path, action, resource string,
 		return nil, fmt.Errorf("certificate %s is for resource %q, not %q", path, request.DescribeResources(), resource)
 	case entry.IsApproval() && !time.Now().Before(entry.ExpiresAt().Time()):
 		return nil, fmt.Errorf("approval %s expired at %s", path, formatTime(entry.ExpiresAt().Time()))
+	case entry.IsApproval() && time.Now().Before(request.NotBefore.Time()):
+		return nil, fmt.Errorf("approval %s cannot be used before %s", path, formatTime(request.NotBefore.Time()))
 	case entry.IsApproval() && time.Until(entry.Time.Time()) > maxApprovalLead:
 		return nil, fmt.Errorf("approval %s is dated %s, in the future, so its expiry cannot be checked offline; check this machine's clock and run `bulwark doctor`",
 			path, formatTime(entry.Time.Time()))

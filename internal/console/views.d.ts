@@ -20,6 +20,8 @@ interface EntryText {
   reviewers: string;
   effects: string;
   expires_at: string;
+  not_before?: string;
+  signed_with?: string;
 }
 
 interface EntryView extends EntryText {

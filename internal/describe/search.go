@@ -28,7 +28,7 @@ var jsonEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 func (t *Text) MatchesAll(terms []string, extraText string) bool {
 	text := foldCase(strings.Join([]string{
 		t.Index, t.Time, t.Principal, t.ID, t.Kind, t.Action, t.Resource, t.Target, t.Resources, t.Parameters, t.Justification, t.Flags,
-		t.Outcome, t.Reason, t.Policies, t.Requirements, t.Reviewers, t.Effects, t.ExpiresAt, extraText,
+		t.Outcome, t.Reason, t.Policies, t.Requirements, t.Reviewers, t.Effects, t.ExpiresAt, t.NotBefore, t.SignedWith, extraText,
 	}, "\n"))
 	_, targetID, _ := strings.Cut(t.Target, " ")
 	return !slices.ContainsFunc(terms, func(term string) bool {

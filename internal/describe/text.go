@@ -28,7 +28,7 @@ type Text struct {
 	Resources     string `json:"resources"`
 	Parameters    string `json:"parameters"`
 	Justification string `json:"justification"`
-	// Flags holds "break-glass", "urgent" or both.
+	// Flags holds any of "break-glass", "urgent" and "delayed", separated by spaces.
 	Flags        string `json:"flags"`
 	Outcome      string `json:"outcome"`
 	Reason       string `json:"reason"`
@@ -37,6 +37,9 @@ type Text struct {
 	Reviewers    string `json:"reviewers"`
 	Effects      string `json:"effects"`
 	ExpiresAt    string `json:"expires_at"`
+	NotBefore    string `json:"not_before,omitzero"`
+	// SignedWith is empty unless a FIDO key or a passkey has signed.
+	SignedWith string `json:"signed_with,omitzero"`
 }
 
 // NewText returns the text of the entry at index. Times are in UTC. cited is
@@ -79,6 +82,10 @@ func (t *Text) setRequest(request *certificate.Request, cited *Subject) {
 	if request.Urgent {
 		t.Flags = strings.TrimSpace(t.Flags + " urgent")
 	}
+	if request.NotBefore != 0 {
+		t.Flags, t.NotBefore = strings.TrimSpace(t.Flags+" delayed"), request.GetWindowStart().Format(time.DateTime)
+	}
+	t.SignedWith = request.Assertion.Describe()
 	switch {
 	case request.Kind == certificate.RequestAction:
 		t.Action = codec.EscapeText(request.Action)

@@ -55,6 +55,7 @@ var (
 // obligations are the annotations of one permit. Zero fields are not set.
 type obligations struct {
 	validitySeconds, reviewSeconds uint32
+	maxDelaySeconds                uint32
 	requirements                   []certificate.Requirement
 	quota                          quotaRule
 	operation                      Operation
@@ -80,6 +81,10 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 		if name == passkeysAnnotation && s.rulesVersion >= certificate.Rules5 {
 			isObligation = true
 			compiled.passkeyLimit, err = parsePasskeyLimit(value)
+		}
+		if name == maxDelayAnnotation && s.rulesVersion >= certificate.Rules5 {
+			isObligation = true
+			compiled.maxDelaySeconds, err = parseSeconds(value, maxMaxDelay)
 		}
 		switch {
 		case err != nil:
@@ -107,7 +112,7 @@ func isDescriptive(annotation string) bool {
 }
 
 func newUnknownAnnotationError(name string) error {
-	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze, @break_glass or @passkeys; "+
+	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze, @break_glass, @passkeys or @max_delay; "+
 		"if it is only a note for readers, rename it to @%s_%.80[1]s", name, noteAnnotation)
 }
 

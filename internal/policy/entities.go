@@ -81,6 +81,8 @@ type Request struct {
 	// TimeLag is how far Time may be behind the true time. A request whose policies read the time is then evaluated twice.
 	TimeLag    time.Duration
 	BreakGlass bool
+	// Delay is 0 unless the request asks for a later use window, whose start is then Time.
+	Delay time.Duration
 	// Key describes the signature of Principal.
 	Key SigningKey
 	// FleetSize is the number of resources of a fleet request, or of the one

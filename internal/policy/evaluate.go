@@ -304,6 +304,11 @@ func combinePermits(permits []*rule, request *Request) Result {
 	if request.Key.Class == certificate.KeyClassPasskey && result.PasskeyLimit == 0 {
 		return denyPasskey(permits)
 	}
+	if request.Delay != 0 {
+		if denial, isDenied := checkDelay(permits, request.Delay); isDenied {
+			return denial
+		}
+	}
 	for _, permit := range permits {
 		if err := result.addPermit(permit, request); err != nil {
 			var failure Result

@@ -79,11 +79,15 @@ func (d *Directory) evaluateAction(principal *Principal, input *Input) verdict {
 }
 
 func (d *Directory) newActionRequest(principal *Principal, request *certificate.Request) policy.Request {
-	return policy.Request{
+	evaluated := policy.Request{
 		Principal: principal.Principal, Action: request.Action, Resource: request.Resource, Context: request.Context,
 		Time: d.time, TimeLag: d.timeLag.duration, BreakGlass: request.BreakGlass, FleetSize: request.Resources.Len(), Environment: d,
 		Key: principal.describeSignature(request),
 	}
+	if request.NotBefore != 0 {
+		return delayRequest(evaluated, request)
+	}
+	return evaluated
 }
 
 func (e *executor) decideAction(principal *Principal, input *Input) certificate.Decision {
@@ -108,7 +112,7 @@ func (e *executor) concludeAction(request *certificate.Request, result *verdict)
 	}
 	decision := certificate.Decision{
 		Outcome: certificate.OutcomeApproved, Reason: result.Reason, PolicyIDs: result.PolicyIDs,
-		ValiditySeconds: policy.MinSeconds(result.ValiditySeconds, request.ValiditySeconds),
+		ValiditySeconds: e.addWaitSeconds(request, policy.MinSeconds(result.ValiditySeconds, request.ValiditySeconds)),
 	}
 	if result.fleet != nil {
 		return e.concludeFleet(request, result.fleet, decision)

@@ -197,6 +197,9 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		if denial, isDenied := e.checkUnblocked(&cited); isDenied {
 			return denial
 		}
+		if e.time < cited.request.NotBefore {
+			return denyBecauseOf(certificate.ReasonForbidden, cited.index)
+		}
 	}
 	return decision
 }

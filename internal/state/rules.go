@@ -137,6 +137,9 @@ func (d *Directory) checkRequestNames(request *certificate.Request) error {
 	if request.HasCitation() && d.Rules() < certificate.Rules5 {
 		return fmt.Errorf("a citation needs rules version %d, and the council uses version %d; send the approval's certificate", certificate.Rules5, d.Rules())
 	}
+	if request.NotBefore != 0 && d.Rules() < certificate.Rules5 {
+		return fmt.Errorf("a later use window needs rules version %d, and the council uses version %d", certificate.Rules5, d.Rules())
+	}
 	if request.IsFleet() {
 		return certificate.ValidateCanonicalAction(request.Action)
 	}

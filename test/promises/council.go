@@ -36,6 +36,8 @@ const (
 	surgePrefix = "surge"
 	// newcomerPrefix names the engineers that are registered during a run.
 	newcomerPrefix = "newcomer"
+	// temporaryPrefix names the engineers that are registered with a period and a passkey.
+	temporaryPrefix = "temporary"
 	// joinerPrefix names the engineers that are registered without a key, which the help desk then enrolls.
 	joinerPrefix        = "joiner"
 	helpdeskPrefix      = "desk"
@@ -55,6 +57,7 @@ var principalGroups = map[string]struct {
 	colluderPrefix:      {[]string{"engineer", "responder"}, 9},
 	surgePrefix:         {[]string{"engineer"}, 1000},
 	newcomerPrefix:      {[]string{"engineer"}, 0},
+	temporaryPrefix:     {[]string{"engineer"}, 0},
 	joinerPrefix:        {[]string{"engineer"}, 0},
 	helpdeskPrefix:      {[]string{"helpdesk"}, 2},
 	devicePrefix:        {[]string{"device"}, 8},

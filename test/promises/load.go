@@ -68,6 +68,7 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	runRepeatedly(time.Millisecond, r.suspendContractor)
 	runRepeatedly(2*time.Second, r.registerNewcomer)
 	runRepeatedly(4*time.Second, r.enrollJoiner)
+	runRepeatedly(time.Second, r.employTemporaries)
 	runRepeatedly(tacticDuration/3, func(ctx context.Context) {
 		if !r.isCalmWithin(tacticDuration) {
 			r.runTactic(ctx, rate)

@@ -46,6 +46,8 @@ type pendingRequest struct {
 	reviewerRole  string
 	requiredCount int
 	approvers     []string
+	// passkeyApprovers are those of approvers who signed with a passkey.
+	passkeyApprovers []string
 	// statusChangeCount is, for a proposal, the count of the principal that it names when it was proposed.
 	statusChangeCount int
 	// final is the decision that the reviews so far call for, or zero.
@@ -53,9 +55,9 @@ type pendingRequest struct {
 }
 
 type unusedApproval struct {
-	resources []string
-	expiry    certificate.Timestamp
-	reviewers []string
+	resources         []string
+	notBefore, expiry certificate.Timestamp
+	reviewers         []string
 }
 
 type lease struct {
@@ -67,7 +69,11 @@ type lease struct {
 type model struct {
 	now         certificate.Timestamp
 	isSuspended map[string]bool
-	pending     map[requestKey]*pendingRequest
+	periods     map[string]certificate.Period
+	// timeLags has the last statement of each member, and timeLag advances every expiry.
+	timeLags map[certificate.MemberID]time.Duration
+	timeLag  time.Duration
+	pending  map[requestKey]*pendingRequest
 	// approvals has, for each approval, the resources that are neither redeemed nor revoked.
 	approvals      map[requestKey]unusedApproval
 	quotaUses      map[string][]certificate.Timestamp
@@ -85,7 +91,7 @@ func newModel() *model {
 	return &model{
 		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvals: map[requestKey]unusedApproval{},
 		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
-		statusChangeCounts: map[string]int{},
+		statusChangeCounts: map[string]int{}, periods: map[string]certificate.Period{}, timeLags: map[certificate.MemberID]time.Duration{},
 	}
 }
 
@@ -96,6 +102,9 @@ func (c *checker) checkDecisions() {
 	m.membershipSequence = c.genesis.Sequence()
 	for index, entry := range c.entries {
 		m.now = entry.Time
+		if entry.Statement != nil && entry.Statement.Kind == certificate.KindTimeLag {
+			m.applyTimeLag(entry.Statement, c.genesis.FaultLimit())
+		}
 		if entry.Request == nil {
 			continue
 		}
@@ -114,7 +123,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 	switch {
 	case entry.Kind == certificate.EntryDecision:
 		result = m.decidePending(entry)
-	case m.isSuspended[request.Principal]:
+	case m.isInactive(request.Principal), request.Assertion != nil && !m.mayPasskeySign(request):
 		result = denied
 	case request.BreakGlass && !hasRole(request.Principal, "responder"):
 		result = denied
@@ -130,10 +139,13 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		result = m.decideGovernance(request)
 	}
 	if result.Outcome == certificate.OutcomeApproved {
-		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), m.now.Add(result.Validity), entry.Decision.Reviewers}
+		result.Validity += max(0, request.NotBefore.Sub(m.now)).Truncate(time.Second)
+		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), request.NotBefore, m.now.Add(result.Validity), entry.Decision.Reviewers}
 	}
 	if result == accepted && request.Kind == certificate.RequestGovernance {
-		m.applyChange(getChanges(request)[0])
+		for _, change := range getChanges(request) {
+			m.applyChange(change)
+		}
 	}
 	return result
 }
@@ -215,6 +227,9 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 		return denied
 	}
 	pending.approvers = append(pending.approvers, request.Principal)
+	if request.Assertion != nil {
+		pending.passkeyApprovers = append(pending.passkeyApprovers, request.Principal)
+	}
 	pending.final = denied
 	if !isCancellation && request.Approve {
 		pending.final = m.decideByApprovals(pending)
@@ -233,10 +248,10 @@ func (m *model) decideByApprovals(pending *pendingRequest) prediction {
 	return approveFor(pending.request, defaultValidity)
 }
 
-// countActiveApprovers counts the principals of names that have approved pending and are not suspended.
+// countActiveApprovers counts the principals of names that have approved pending and are active.
 func (m *model) countActiveApprovers(pending *pendingRequest, names []string) (count int) {
 	for _, approver := range pending.approvers {
-		if slices.Contains(names, approver) && !m.isSuspended[approver] {
+		if slices.Contains(names, approver) && !m.isInactive(approver) {
 			count++
 		}
 	}
@@ -264,14 +279,14 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	key := requestKey{request.Target.Principal, request.Target.ID}
 	approval, isPermitted := m.approvals[key], request.Principal == key.principal
 	if request.Kind == certificate.RequestRedeem {
-		isPermitted = hasRole(request.Principal, "device") && !m.isSuspended[key.principal] &&
-			!slices.ContainsFunc(approval.reviewers, func(name string) bool { return m.isSuspended[name] })
+		isPermitted = hasRole(request.Principal, "device") && !m.isInactive(key.principal) &&
+			!slices.ContainsFunc(approval.reviewers, m.isInactive) && m.now >= approval.notBefore
 	}
 	// A request without a resource uses all that are left.
 	isUsed := func(resource string) bool { return request.Resource == "" || resource == request.Resource }
 	if !isPermitted || m.now >= approval.expiry || !slices.ContainsFunc(approval.resources, isUsed) {
 		return denied
 	}
-	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.expiry, approval.reviewers}
+	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.notBefore, approval.expiry, approval.reviewers}
 	return accepted
 }

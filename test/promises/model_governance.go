@@ -6,7 +6,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// getChanges returns the changes of a proposal. A valid proposal of the load has exactly one.
+// getChanges returns the changes of a proposal. The first one says who may propose them.
 func getChanges(proposal *certificate.Request) certificate.ChangeSet {
 	return mustSucceed(certificate.ParseChangeSet(proposal.Payload))
 }
@@ -49,6 +49,8 @@ func (m *model) applyChange(change certificate.Change) {
 	switch change.Kind {
 	case certificate.ChangeSetMembership:
 		m.membershipSequence = change.Membership.Sequence()
+	case certificate.ChangeSetPeriod:
+		m.periods[change.Name] = change.Period
 	case certificate.ChangeSuspend, certificate.ChangeResume:
 		m.isSuspended[change.Name] = change.Kind == certificate.ChangeSuspend
 		m.statusChangeCounts[change.Name]++

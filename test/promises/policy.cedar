@@ -8,6 +8,7 @@ when { context.percent > 100 };
 
 @reviewers("2 engineer")
 @review_period("15s")
+@passkeys("1 per portal")
 @validity("1m")
 permit (principal in Role::"engineer", action == Action::"firmware.push", resource);
 

@@ -60,6 +60,7 @@ type messageData struct {
 	Reason        string                    `json:"reason,omitzero"`
 	Requirements  []certificate.Requirement `json:"requirements,omitzero"`
 	Reviewers     []string                  `json:"reviewers,omitzero"`
+	NotBefore     time.Time                 `json:"not_before,omitzero"`
 	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
 	Suspensions   []suspension              `json:"suspensions,omitzero"`
 
@@ -172,7 +173,7 @@ func newMessage(councilID certificate.Hash, event *client.Result) *message {
 	if decision.ValiditySeconds > 0 {
 		data.ExpiresAt = entry.ExpiresAt().Time().UTC()
 	}
-	data.Suspensions = listSuspensions(request)
+	data.NotBefore, data.Suspensions = request.GetWindowStart(), listSuspensions(request)
 	data.KeyChanges = listKeyChanges(request)
 	m.Text = describeRequestEvent(m.Type, entry, data)
 	return m
@@ -205,6 +206,9 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, dat
 	}
 	if !request.Context.IsZero() {
 		addLine("Parameters", codec.FormatJSONForDisplay(request.Context.String()))
+	}
+	if request.NotBefore != 0 {
+		addLine("Not before", request.GetWindowStart().Format(time.RFC3339))
 	}
 	addLine("Suspends", formatSuspensions(data.Suspensions))
 	for _, change := range data.KeyChanges {

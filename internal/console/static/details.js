@@ -75,6 +75,8 @@ function createFields(entry, hasButtons) {
     "Policies": createField(entry.policies),
     "Reviewers": entry.reviewers,
     "Effects": createField(entry.effects),
+    "Signed with": entry.signed_with,
+    "Not before (UTC)": entry.not_before,
     "Expires (UTC)": entry.expires_at,
     "History": entry.history && createHistory(entry, entry.history),
     "To approve": !hasButtons && entry.review_command && createCommand(entry, "approve"),

@@ -194,6 +194,7 @@ func (o *Oracle) buildRequest(actual *record.Record, resource string, isFrozen b
 	}
 	addEntity("Request", "current", nil, certificate.Context{}, cedar.RecordMap{
 		"time": cedar.NewDatetime(actual.Time.Time()), "break_glass": cedar.False, "resource_count": cedar.Long(max(1, actual.Resources.Len())),
+		"key_class": cedar.String("file"), "key_attested": cedar.False, "user_verified": cedar.False, // as all of the lab's keys are
 	})
 	return cedar.Request{
 		Principal: addEntity("Principal", actual.Principal, listUIDs("Role", principal.Roles), principal.Attributes,

@@ -2168,8 +2168,10 @@ type ListPendingRequest struct {
 	StartIndex uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// Also returns requests of version 2, which a client of the first release cannot parse.
 	IncludesFleets bool `protobuf:"varint,2,opt,name=includes_fleets,json=includesFleets,proto3" json:"includes_fleets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Also returns requests with an assertion or a later use window, which a client of the first four releases cannot parse.
+	IncludesRules5Requests bool `protobuf:"varint,3,opt,name=includes_rules5_requests,json=includesRules5Requests,proto3" json:"includes_rules5_requests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ListPendingRequest) Reset() {
@@ -2212,6 +2214,13 @@ func (x *ListPendingRequest) GetStartIndex() uint64 {
 func (x *ListPendingRequest) GetIncludesFleets() bool {
 	if x != nil {
 		return x.IncludesFleets
+	}
+	return false
+}
+
+func (x *ListPendingRequest) GetIncludesRules5Requests() bool {
+	if x != nil {
+		return x.IncludesRules5Requests
 	}
 	return false
 }
@@ -2377,8 +2386,11 @@ type ListEventsRequest struct {
 	IncludesSuspensions bool `protobuf:"varint,3,opt,name=includes_suspensions,json=includesSuspensions,proto3" json:"includes_suspensions,omitempty"`
 	// The member refuses with REASON_PERMISSION_DENIED if the caller lacks one of these roles.
 	RequiredRoles []string `protobuf:"bytes,4,rep,name=required_roles,json=requiredRoles,proto3" json:"required_roles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also returns requests with an assertion or a later use window, which a client of the first four releases cannot parse.
+	// A use of break-glass is returned in any case, so that such a client fails instead of missing it.
+	IncludesRules5Requests bool `protobuf:"varint,5,opt,name=includes_rules5_requests,json=includesRules5Requests,proto3" json:"includes_rules5_requests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
@@ -2437,6 +2449,13 @@ func (x *ListEventsRequest) GetRequiredRoles() []string {
 		return x.RequiredRoles
 	}
 	return nil
+}
+
+func (x *ListEventsRequest) GetIncludesRules5Requests() bool {
+	if x != nil {
+		return x.IncludesRules5Requests
+	}
+	return false
 }
 
 // One call scans at most 16,384 entries. A member can leave events out, so take
@@ -3572,9 +3591,11 @@ type SearchRequest struct {
 	// As in ListPendingRequest.
 	IncludesFleets bool `protobuf:"varint,6,opt,name=includes_fleets,json=includesFleets,proto3" json:"includes_fleets,omitempty"`
 	// A member whose log has fewer entries refuses with NOT_READY, instead of leaving the rest out.
-	MinLogSize    uint64 `protobuf:"varint,7,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinLogSize uint64 `protobuf:"varint,7,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
+	// Also returns requests with an assertion or a later use window, which a client of the first four releases cannot parse.
+	IncludesRules5Requests bool `protobuf:"varint,8,opt,name=includes_rules5_requests,json=includesRules5Requests,proto3" json:"includes_rules5_requests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -3654,6 +3675,13 @@ func (x *SearchRequest) GetMinLogSize() uint64 {
 		return x.MinLogSize
 	}
 	return 0
+}
+
+func (x *SearchRequest) GetIncludesRules5Requests() bool {
+	if x != nil {
+		return x.IncludesRules5Requests
+	}
+	return false
 }
 
 // One call scans at most 16,384 entries, and returns at most 64.
@@ -3894,11 +3922,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12)\n" +
 	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\x12#\n" +
-	"\rgranted_roles\x18\x04 \x03(\tR\fgrantedRoles\"^\n" +
+	"\rgranted_roles\x18\x04 \x03(\tR\fgrantedRoles\"\x98\x01\n" +
 	"\x12ListPendingRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12'\n" +
-	"\x0fincludes_fleets\x18\x02 \x01(\bR\x0eincludesFleets\"X\n" +
+	"\x0fincludes_fleets\x18\x02 \x01(\bR\x0eincludesFleets\x128\n" +
+	"\x18includes_rules5_requests\x18\x03 \x01(\bR\x16includesRules5Requests\"X\n" +
 	"\x13ListPendingResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
@@ -3909,13 +3938,14 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\xab\x01\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\xe5\x01\n" +
 	"\x11ListEventsRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x121\n" +
 	"\x14includes_suspensions\x18\x03 \x01(\bR\x13includesSuspensions\x12%\n" +
-	"\x0erequired_roles\x18\x04 \x03(\tR\rrequiredRoles\"W\n" +
+	"\x0erequired_roles\x18\x04 \x03(\tR\rrequiredRoles\x128\n" +
+	"\x18includes_rules5_requests\x18\x05 \x01(\bR\x16includesRules5Requests\"W\n" +
 	"\x12ListEventsResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
@@ -4005,7 +4035,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\tR\n" +
-	"attributes\"\x82\x02\n" +
+	"attributes\"\xbc\x02\n" +
 	"\rSearchRequest\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\tR\x05terms\x12\"\n" +
@@ -4014,7 +4044,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x13includes_candidates\x18\x05 \x01(\bR\x12includesCandidates\x12'\n" +
 	"\x0fincludes_fleets\x18\x06 \x01(\bR\x0eincludesFleets\x12 \n" +
 	"\fmin_log_size\x18\a \x01(\x04R\n" +
-	"minLogSize\"S\n" +
+	"minLogSize\x128\n" +
+	"\x18includes_rules5_requests\x18\b \x01(\bR\x16includesRules5Requests\"S\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +

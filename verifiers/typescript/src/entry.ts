@@ -117,5 +117,7 @@ export function checkEntry({ time, request, decision }: Entry, intent: Intent): 
   const expiry = time + BigInt(decision.validitySeconds) * 1_000_000n;
   ensure(decision.outcome !== "approved" || intent.time < expiry, `approval expired at Unix time ${expiry / 1_000_000n}`);
   ensure(decision.outcome !== "approved" || time - intent.time <= maxApprovalLead, `approval is dated Unix time ${time / 1_000_000n}, in the future`);
+  const start = request.notBefore ?? 0n;
+  ensure(decision.outcome !== "approved" || intent.time >= start, `approval cannot be used before Unix time ${start / 1_000_000n}`);
   return decision.outcome;
 }

@@ -140,16 +140,18 @@ export function readRequest(reader: Reader) {
     return { version, kind: reader.readEnum("request kind", requestKinds), id: readId(reader), principal: readName(reader) };
   });
   const keyId = reader.readUint(4);
-  const [{ flags, justification, body }, contentBytes] = reader.captureBytes(() => ({
-    flags: reader.readUint(1),
-    justification: decodeText(reader.readBytes(2, 1024)),
-    body: readBody(reader, kind, version === 2),
-  }));
+  const [{ flags, justification, body, notBefore }, contentBytes] = reader.captureBytes(() => {
+    const flags = reader.readUint(1);
+    const justification = decodeText(reader.readBytes(2, 1024));
+    return { flags, justification, body: readBody(reader, kind, version === 2), notBefore: flags & 4 ? reader.readTime() : undefined };
+  });
   const assertion = reader.remainingCount > 64 ? readAssertion(reader) : undefined;
   const signature = reader.readFixed(64);
 
   const isBreakGlass = (flags & 2) !== 0;
-  ensure(flags <= 3, `request has unknown flags ${flags}`);
+  ensure(flags <= 7, `request has unknown flags ${flags}`);
+  const year10000 = 253_402_300_800_000_000n;
+  ensure(notBefore === undefined || (kind === "action" && !isBreakGlass && notBefore > 0n && notBefore < year10000), "request has an invalid start of its use window");
   ensure(!isBreakGlass || (kind === "action" && /[^ \t\r\n]/.test(justification)), "break-glass needs an action and a justification");
   const certificateSize = body.certificate?.length ?? 0;
   ensure(byteCount <= 57344 && byteCount - certificateSize - (body.resourceList?.length ?? 0) <= 32768, `request of ${byteCount} bytes is too large`);
@@ -157,7 +159,7 @@ export function readRequest(reader: Reader) {
   // The certificate is the last field, and the digest covers it as an empty bytes16.
   const digestedBytes = body.certificate ? concatBytes(contentBytes.subarray(0, -certificateSize - 2), "\0\0") : contentBytes;
   return {
-    ...body, id, principal, keyId, isUrgent: (flags & 1) !== 0, isBreakGlass, justification, signature, assertion,
+    ...body, id, principal, keyId, isUrgent: (flags & 1) !== 0, isBreakGlass, notBefore, justification, signature, assertion,
     unsignedBytes: concatBytes(identityBytes, encodeUint(keyId, 4), contentBytes),
     requestKey: hashBytes("bulwark/key/v1\0", id, principal).subarray(0, 16),
     digest: hashBytes("bulwark/request-digest/v1\0", identityBytes, Buffer.alloc(4), digestedBytes),

@@ -126,6 +126,13 @@ test("a use cites its approval", () => {
   assert.equal(verifyUse(approvalPath), 3);
 });
 
+test("approval for a later window", () => {
+  for (const [offsetMilliseconds, expectedCode] of [[3_600_000, 1], [-1000, 0]] as const) {
+    const start = new Date(Date.now() + offsetMilliseconds).toISOString();
+    assertVerifiersAgree(obtainCertificate("eng-0002", "request", ...floodgateFlags, "--context", "percent=20", "--not-before", start), expectedCode);
+  }
+});
+
 test("expired approval", async () => {
   const approval = obtainCertificate("eng-0002", "request", ...floodgateFlags, "--context", "percent=20", "--validity", "1s");
   await setTimeout(1500);

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+const delayPolicy = `
+@id("open") @validity("10m") permit (principal, action == Action::"open", resource);
+@id("push") @validity("10m") @max_delay("7d") @reviewers("1 engineer") permit (principal, action == Action::"push", resource);
+@id("spill") @quota("3 per 1h") permit (principal, action == Action::"spill", resource);
+@id("lease") @lease("acquire") permit (principal, action == Action::"lease", resource);
+@id("night") permit (principal, action == Action::"night", resource) when { Request::"current".time.toTime() < duration("4h") };
+@id("redeem") permit (principal, action == Action::"approval.redeem", resource);
+`
+
+func newDelayedAction(action string, notBefore certificate.Timestamp) certificate.Request {
+	request := newAction(action, gate)
+	request.NotBefore = notBefore
+	return request
+}
+
+func TestUseWindowStartsAtNotBefore(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(delayPolicy))
+	start := h.now().Add(time.Hour)
+	first, second := h.submit("ann", newDelayedAction("open", start), certificate.ReasonPermitted), h.submit("ann", newDelayedAction("open", start), certificate.ReasonPermitted)
+	if window := first.ExpiresAt().Sub(start); window > 10*time.Minute || window <= 10*time.Minute-time.Second {
+		t.Errorf("the use window lasts %s, expected at most a second less than 10m", window)
+	}
+	early := h.submitAt(start-1, "device", h.newUse(certificate.RequestRedeem, first), certificate.ReasonForbidden)
+	require.Equal(t, "description", early.DescribeReason(), "the approval's use window has not started")
+	h.submitAt(start, "device", h.newUse(certificate.RequestRedeem, first), certificate.ReasonPermitted)
+	h.submitAt(second.ExpiresAt(), "device", h.newUse(certificate.RequestRedeem, second), certificate.ReasonApprovalExpired)
+
+	revoked := h.submit("ann", newDelayedAction("open", h.now().Add(time.Hour)), certificate.ReasonPermitted)
+	h.submit("ann", h.newUse(certificate.RequestRevoke, revoked), certificate.ReasonPermitted)
+}
+
+func TestReviewedFleetStartsAtNotBefore(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(delayPolicy))
+	request := newDelayedAction("push", h.now().Add(6*day))
+	request.Resource, request.Resources = "", require.Value(certificate.NewResourceSet([]string{"rtu/1", "rtu/2"}))
+	approval := h.review("bob", h.submit("ann", request, certificate.ReasonReviewRequired), true, certificate.ReasonReviewed)
+	redemption := *require.Value(certificate.NewUseRequest(certificate.RequestRedeem, h.chain.Prove(approval.index), "rtu/1"))
+	h.submit("device", redemption, certificate.ReasonForbidden)
+	h.submitAt(request.NotBefore, "device", redemption, certificate.ReasonPermitted)
+}
+
+func TestPermitsLimitTheDelay(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(delayPolicy))
+	for action, delay := range map[string]time.Duration{"open": day + time.Second, "push": 7*day + time.Second, "spill": time.Second, "lease": -time.Second} {
+		denial := h.submit("ann", newDelayedAction(action, h.now().Add(delay)), certificate.ReasonNoPermit)
+		require.Equal(t, "policy IDs", strings.Join(denial.Decision.PolicyIDs, " "), action)
+	}
+}
+
+func TestPolicyReadsTheStartOfTheUseWindow(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(delayPolicy))
+	midnight := certificate.TimestampOf(h.now().Time().Truncate(day).Add(day))
+	h.submitAt(midnight, "ann", newDelayedAction("night", midnight.Add(5*time.Hour)), certificate.ReasonNoPermit)
+	h.submitAt(midnight.Add(12*time.Hour), "ann", newDelayedAction("night", midnight.Add(day)), certificate.ReasonPermitted)
+	h.submit("ann", newDelayedAction("night", midnight), certificate.ReasonNoPermit) // a start in the past is no way back
+}
+
+func TestEarlierRulesRefuseNotBefore(t *testing.T) {
+	t.Parallel()
+	h := newHarnessWithRules(t, certificate.Rules4)
+	input := h.sign("ann", newDelayedAction("floodgate.open", h.now().Add(time.Hour)))
+	if _, err := h.leader.Check(input, h.now()); err == nil || len(h.commit(blockInterval, input)) > 0 {
+		t.Errorf("Check returned %v, expected a refusal and no entry", err)
+	}
+}
