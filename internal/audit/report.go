@@ -194,7 +194,8 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, report *reporter, start, end position) (Coverage, error) {
 	filter := report.filter
 	var now time.Time // the latest that is authenticated
-	mode := readMode{selectEntry: newReportSelector(filter)}
+	// A principal's rows depend on the entries of others, such as the end of a lease. Those are about the same resource.
+	mode := readMode{selectEntry: newReportSelector(filter), query: (&Filter{Resource: filter.Resource}).newIndexQuery()}
 	err := r.newLinker(&Filter{}).scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {

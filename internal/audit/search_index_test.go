@@ -184,7 +184,7 @@ func TestMirrorRebuildsADamagedSearchIndex(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, original[:100], 0o600))
 	var warnings warningList
 	require.Equal(t, "the matches", encodeMatches(t, openHistorySource(t, h, mirrorPath, warnings.add), filter), encodeMatches(t, reader, filter))
-	require.Equal(t, "the number of warnings of a search and a report", strings.Count(warnings.text, "gave a wrong answer"), 1)
+	require.Equal(t, "the number of warnings of a search and a report", strings.Count(warnings.text, "gave a wrong answer"), 2)
 	mirror.CheckAllFiles()
 	require.Value(mirror.Update(t.Context(), nil))
 	require.Equal(t, "whether the file is restored", bytes.Equal(require.Value(os.ReadFile(path)), original), true)
