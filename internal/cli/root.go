@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/cli/strictflags"
 )
 
@@ -57,7 +58,8 @@ func newRootCommand() *cobra.Command {
 	root := newParentCommand("bulwark", "Approve privileged actions with a Byzantine fault-tolerant council")
 	root.Example = "  bulwark demo"
 	root.SilenceErrors, root.SilenceUsage = true, true
-	addGroup(root, "Approvals:", newCancelCommand(), newEnrollCommand(), newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
+	addGroup(root, "Approvals:", newCancelCommand(), newEnrollCommand(), newOperationsCommand(certificate.EffectFreeze), newOperationsCommand(certificate.EffectLease),
+		newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
 		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
 	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand(), newRetentionCommand())
 	addGroup(root, "Audit:", newAuditCommand(), newEvidenceCommand())
