@@ -10,12 +10,14 @@ import (
 
 // A device needs a confirmation that began after its redemption did. Calls that shared confirmationRounds would wait for the
 // rest of one round and the whole next one, and would start a round in each round trip, however short. So a client
-// whose membership is confirmed first tries a refresh: the first step of a round, at a fixed pace and overlapping others.
+// whose membership is confirmed first tries a refresh: the first step of a round, at a limited pace and overlapping others.
 
 const (
-	// refreshInterval is the least time between the starts of two refreshes. With the
-	// longest round trip of a national network it is below the time of a decision.
-	refreshInterval = 10 * time.Millisecond
+	// These bound the time between the starts of two refreshes.
+	minRefreshInterval = 10 * time.Millisecond
+	maxRefreshInterval = 100 * time.Millisecond
+	// durationGain is the weight of one sample in the averages of a refresher.
+	durationGain = 0.125
 	// maxRefreshCount bounds the refreshes in progress, so that a slow council gets fewer.
 	maxRefreshCount = 8
 )
@@ -27,6 +29,20 @@ type refresher struct {
 	startedAt time.Time
 	// slots has an element for each refresh in progress.
 	slots chan struct{}
+	// These are moving averages of the durations of the client's redemptions and revocations, and of its successful refreshes.
+	useDuration, refreshDuration time.Duration
+}
+
+// computeInterval returns the longest interval with which a refresh still ends before a fast redemption. A council that is short of CPU thus gets fewer queries.
+func (r *refresher) computeInterval() time.Duration {
+	return min(max(r.useDuration*3/4-r.refreshDuration, minRefreshInterval), maxRefreshInterval)
+}
+
+// recordDuration adds the time since startedAt to average, a field of the refresher. One stall must not outweigh many calls.
+func (c *Client) recordDuration(average *time.Duration, startedAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	*average += time.Duration(durationGain * float64(min(time.Since(startedAt), 2*maxRefreshInterval)-*average))
 }
 
 // refreshConfirmation returns at the end of a refresh that starts during the call. That records a confirmation, unless a member knows
@@ -43,7 +59,7 @@ func (c *Client) refreshConfirmation(ctx context.Context) {
 	}
 	if r.next == nil {
 		r.next = make(chan struct{})
-		delay := refreshInterval - time.Since(r.startedAt)
+		delay := r.computeInterval() - time.Since(r.startedAt)
 		c.streams.Go(func() { c.runRefresh(delay) })
 	}
 	finished := r.next
@@ -72,6 +88,7 @@ func (c *Client) runRefresh(delay time.Duration) {
 	hasEndpoints, ctx := council.Membership() == c.membership, c.membershipLifetime
 	c.mutex.Unlock()
 	if hasEndpoints && c.queryNearestMembers(ctx, council, usesStreams) {
+		c.recordDuration(&r.refreshDuration, startedAt)
 		c.recordRenewal(council, startedAt)
 	}
 }

@@ -155,3 +155,19 @@ func TestFaultyConfirmStreamsDelayNoConfirmationForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowRedemptionsSpaceTheConfirmations(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, _, streamedCount := connectDevice(t, council, council.Dial)
+		approval := requestApproval(t, c).Certificate
+		const redemptionDuration = 160 * time.Millisecond
+		setAllFaults(council, apitest.Fault{ForwardInterval: redemptionDuration})
+		for range 30 {
+			require.Value(c.Redeem(apitest.NewContext(t), device, approval, certificate.RequestID{}))
+		}
+		streamedCount.Store(0)
+		if longest := updateEachMillisecond(t, c); longest > redemptionDuration || streamedCount.Load() > 2*5 {
+			t.Errorf("the longest wait is %s after %d queries, expected at most %s and 10", longest, streamedCount.Load(), redemptionDuration)
+		}
+	})
+}

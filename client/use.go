@@ -70,5 +70,6 @@ func (c *Client) submitUse(ctx context.Context, signer Signer, template certific
 		return nil, err
 	}
 	request.ID, request.Justification = template.ID, template.Justification
+	defer c.recordDuration(&c.confirmer.refresher.useDuration, time.Now())
 	return c.Submit(ctx, signer, *request)
 }
