@@ -38,6 +38,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [capacity](capacity.md): The highest rate on one machine
 - [redemption-load](redemption-load.md): The lab's load with redemptions, and their roofline and first profile
 - [redemption-witness](redemption-witness.md): The design of citations that lost, whose proofs travel unlogged
+- [device-confirmations](device-confirmations.md): Cheaper confirmations beside each redemption, and what they must keep
 - [thousand-machines](thousand-machines.md): The run with 1,000 client machines
 - [fault-measurements](fault-measurements.md): Waits under faults with the first release's timeouts
 - [interface-latency](interface-latency.md): The latency of each client interface

@@ -19,6 +19,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
 - A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.
 - With an empty `PATH`, `exec` refuses a script whose `env` would find its command in the working directory. The approval stays unused.
+- A device holds 17 connections in a council of 31, where its pool [would be enough](device-confirmations.md#connections).
 - A certificate with about 150 transitions of 31 members exceeds the limit of `proxy` on headers.
 
 ## Could cause delays
