@@ -14,7 +14,8 @@ An authenticator signs its own data with the hash of the message, so a signature
 | A new request version | The version is in the digest, so a retry with another key would conflict with itself. |
 | Bytes between the body and the signature | Chosen. The signed bytes and the digest stay the same, a plain request pays one comparison, and released parsers refuse the entry instead of misreading it. |
 
-The cost is that devices must be upgraded before requesters use such keys. Reviews are not in an approval, so reviewers can start at once.
+The cost is that devices must be upgraded before requesters use such keys. Reviews are not in an approval, so the guess was that reviewers could start at once.
+A trial with the fourth release showed otherwise: after a FIDO key's review its `request`, `verify` and `redeem` work, but its `review` reads the history and exits 4. Leaving that review out of the history would be a wrong answer, so reviewers must upgrade first.
 
 A plain Ed25519 key is verified in a batch, over all bytes before the signature. Its holder could have signed an assertion that claims a verified user, so the batch refuses a request that has one.
 

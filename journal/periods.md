@@ -23,6 +23,19 @@ One cache needed more. A voter checks a change set in the committed state, and r
 
 The log's time can lag behind the wall clocks after a suspension of all hosts, and that lag can shrink again. A start is compared with the earlier time and an expiry with the later one. An expiry can therefore be undone, for which the ordered rows are useless, so a change of the lag scans all principals.
 
+## Cost to the main job
+
+The parent of `1bc0bfa7` against itself with that commit and `545b9b36`, which hold the state machine's periods and [assertions](hardware-keys.md). The runs alternated on a shared host with 32 cores, and no principal had a period.
+`bulwark-lab run --wan examples/national-wan.json --duration 10s --seed 5`:
+
+| | Before | After |
+|---|---|---|
+| p99 in ms | 374, 75, 84 | 89, 77, 82 |
+| CPU seconds of the members | 172, 171, 181 | 180, 177, 180 |
+| `BenchmarkExecute`, 50 policies, µs an entry | 7.0, 5.5, 5.2 | 4.9, 5.0, 5.8 |
+
+The host's contention caused the 374 ms. The p99 shows no difference. The median of the CPU time is 4% higher and inside the range of the earlier runs, so three runs cannot exclude a cost of that size.
+
 ## The format
 
 Adding fields to `put-principal` would have let any earlier program, and any import from HR, erase an expiry or a rota without naming it. Periods and grants are separate kinds of change, with their own staleness.
