@@ -86,8 +86,8 @@ type Options struct {
 	MaxPinAge time.Duration
 	// Logger gets a warning for each forged membership change. It defaults to slog.Default.
 	Logger *slog.Logger
-	// OnCall, if set, gets the procedure of each unary call to a member, for metrics. Submissions are streamed, and
-	// are not among them. It is called concurrently, and must not block.
+	// OnCall, if set, gets the procedure of each unary call and each confirmation query to a member, for metrics.
+	// Submissions are not among them. It is called concurrently, and must not block.
 	OnCall func(procedure string)
 }
 
