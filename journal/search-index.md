@@ -21,4 +21,4 @@ The buckets of an entry belong to rules version 5. `TestRootAndBucketsAreFixed` 
 A segment that no quorum can read stops the certification of all later ones, which are then scanned.
 The roots take 48 bytes of the state for each segment, 3 MB after seven years, and stay after a deletion. A query makes one request for each segment.
 
-**Measured.** An [indexed search](../docs/audit.md#measurements) costs a sixteenth of a scan, against a target of a twentieth, with segments a sixteenth of the real size. Their index files take 5% of the log.
+**Measured.** An [indexed search](../docs/audit.md#measurements) costs a sixteenth of a scan, against a target of a twentieth, with segments a sixteenth of the real size. At the real size, the index files take 2% of the log.

@@ -8,10 +8,13 @@ From the members, the last part first applied all the others. Nothing checked th
 | Choice | Reason |
 |---|---|
 | A shard uses only a snapshot whose digest entry is before its start. | An earlier shard then recomputes that digest. With its own, the quorum's word would be the only evidence for the state. |
-| Boundaries divide the entries evenly, and are not moved to snapshots. | A log of 32 million entries has 8 snapshots, too few for 32 cores. Applying entries costs a thirtieth of deciding them. |
+| Boundaries divide the entries evenly, and are not moved to snapshots. | A log of 32 million entries has 8 snapshots, too few for 32 cores. Applying entries costs a sixth of deciding them, with redemptions. |
 | Boundaries ignore the last eighth of a shard or less. | Shards start at different times on a growing log, with no coordinator. At 66 billion entries and 1,000 shards they agree for 7 hours. If they do not, `join` fails and names `--to`. |
 | Each shard prints its boundary headers and the digests of its states there. | The headers prove one chain. The digests also catch a restored state that differs from a replayed one. |
 | The outputs have a checksum and no signature. | The shards are the auditor's own processes, and have no key that a forger on that machine would lack. |
 | A member's old snapshot counts only if no other has a recent one. | It is valid, so a faulty member could otherwise make every shard start at the genesis. |
 
 A log of an earlier release has no kept snapshots. Each member first asks its peers, and then computes the missing ones by a replay at 16 MiB/s.
+
+**Measured.** The worst start takes [18 s of one core](../docs/audit.md#measurements), against a target of 10 s. A snapshot for every two segments would halve that, for another 1% of the disk.
+Shards were not measured on 32 cores, or at a size at which their start is negligible.
