@@ -73,6 +73,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [maintenance-windows](maintenance-windows.md): Approvals whose use window starts later
 - [helpdesk](helpdesk.md): Enrolling keys without administrators, and exports from HR
 - [portal](portal.md): Passkeys in a browser, with a server that has no keys and no storage
+- [operations-in-force](operations-in-force.md): Listing the leases and freezes in force
 - [csv-import](csv-import.md): Importing principals without misreading them
 - [successor-inheritance](successor-inheritance.md): What a successor council inherits, and how it loads a state of any size
 
