@@ -62,3 +62,19 @@ func TestProposalThatDisablesARestrictionIsNeitherProposedNorApproved(t *testing
 		})
 	}
 }
+
+func TestSelfSignedProposalThatHidesAnAttributeIsNotAccepted(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
+		c, ctx, proposer, reviewer := council.Connect(client.Options{}), apitest.NewContext(t), apitest.NewSigner("admin-0"), apitest.NewSigner("admin-1")
+		changes := certificate.ChangeSet{newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)}
+		proposal := require.Value(c.Sign(proposer, *require.Value(certificate.NewGovernanceRequests(changes, ""))[0]))
+		require.Value(c.SubmitSigned(ctx, proposal))
+		require.Value(c.SubmitSigned(ctx, require.Value(c.Sign(reviewer, certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true}))))
+		var violation error
+		if require.Value(c.Get(ctx, reviewer, "admin-0", proposal.ID)).Entry.Decision.Outcome == certificate.OutcomeAccepted {
+			violation = errors.New("the proposal was accepted without a check")
+		}
+		require.ExpectFailure(t, "without a check", violation)
+	})
+}

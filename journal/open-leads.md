@@ -24,6 +24,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- The scan for approvers does not stop at a deleted segment, and a segment that no quorum can read stops the search index of every later one.
+- A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
 - `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.
 - Ten faulty senders can shrink a member's rebroadcast window (`internal/mempool/rebroadcast.go`), and one member's lasting refusal may end the pacing of a shed call.
