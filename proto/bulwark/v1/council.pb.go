@@ -389,10 +389,8 @@ type SubmitStreamRequest struct {
 	MembershipSequence uint64 `protobuf:"varint,2,opt,name=membership_sequence,json=membershipSequence,proto3" json:"membership_sequence,omitempty"`
 	// Asks for a response with has_spare_capacity. A member without any sends none.
 	QueriesCapacity bool `protobuf:"varint,3,opt,name=queries_capacity,json=queriesCapacity,proto3" json:"queries_capacity,omitempty"`
-	// Asks for a response with load_report at once.
-	QueriesLoad   bool `protobuf:"varint,4,opt,name=queries_load,json=queriesLoad,proto3" json:"queries_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -446,20 +444,11 @@ func (x *SubmitStreamRequest) GetQueriesCapacity() bool {
 	return false
 }
 
-func (x *SubmitStreamRequest) GetQueriesLoad() bool {
-	if x != nil {
-		return x.QueriesLoad
-	}
-	return false
-}
-
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and repeated in the response.
-	Tag     uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// The client has sent the request to another member earlier, so its wait here understates the latency.
-	IsCopy        bool `protobuf:"varint,3,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	Tag           uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Request       []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,13 +497,6 @@ func (x *Submission) GetRequest() []byte {
 	return nil
 }
 
-func (x *Submission) GetIsCopy() bool {
-	if x != nil {
-		return x.IsCopy
-	}
-	return false
-}
-
 // The member answers the first message at once with its transitions and its
 // latest header, or ends the stream with REASON_NOT_READY.
 type SubmitStreamResponse struct {
@@ -528,10 +510,8 @@ type SubmitStreamResponse struct {
 	// The member has lately refused nothing for overload, and no submission has waited
 	// long at it. It accepts copies of the requests that other members may be withholding.
 	HasSpareCapacity bool `protobuf:"varint,5,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
-	// Set in the first response, after queries_load, and at the end of a stall that the stream has reported.
-	LoadReport    *LoadReport `protobuf:"bytes,6,opt,name=load_report,json=loadReport,proto3" json:"load_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -599,150 +579,6 @@ func (x *SubmitStreamResponse) GetHasSpareCapacity() bool {
 	return false
 }
 
-func (x *SubmitStreamResponse) GetLoadReport() *LoadReport {
-	if x != nil {
-		return x.LoadReport
-	}
-	return nil
-}
-
-// LoadReport says how long submissions take at the member. A request that has
-// waited longer than that at another member may be withheld, and is worth a copy.
-type LoadReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The delay of a principal is the highest of those that match it. Without any, the member knows of no delay.
-	Delays []*Delay `protobuf:"bytes,1,rep,name=delays,proto3" json:"delays,omitempty"`
-	// Submissions wait, and nothing is committed. Another report follows the next commit.
-	IsStalled     bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LoadReport) Reset() {
-	*x = LoadReport{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoadReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoadReport) ProtoMessage() {}
-
-func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
-func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LoadReport) GetDelays() []*Delay {
-	if x != nil {
-		return x.Delays
-	}
-	return nil
-}
-
-func (x *LoadReport) GetIsStalled() bool {
-	if x != nil {
-		return x.IsStalled
-	}
-	return false
-}
-
-type Delay struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first 8 bytes of the SHA-256 hash of the principal's name, big-endian. Zero matches every principal.
-	PrincipalHash uint64 `protobuf:"fixed64,1,opt,name=principal_hash,json=principalHash,proto3" json:"principal_hash,omitempty"`
-	// About the longest time from a recent submission to its commit.
-	LatencyMs uint32 `protobuf:"varint,2,opt,name=latency_ms,json=latencyMs,proto3" json:"latency_ms,omitempty"`
-	// The age of the oldest submission that still waits.
-	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	// The time since the member last refused a submission for overload, if it has in the last 10 s.
-	RefusalAgeMs *uint32 `protobuf:"varint,4,opt,name=refusal_age_ms,json=refusalAgeMs,proto3,oneof" json:"refusal_age_ms,omitempty"`
-	// The time since latency_ms was measured.
-	LatencyAgeMs  uint32 `protobuf:"varint,5,opt,name=latency_age_ms,json=latencyAgeMs,proto3" json:"latency_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Delay) Reset() {
-	*x = Delay{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Delay) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Delay) ProtoMessage() {}
-
-func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Delay.ProtoReflect.Descriptor instead.
-func (*Delay) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Delay) GetPrincipalHash() uint64 {
-	if x != nil {
-		return x.PrincipalHash
-	}
-	return 0
-}
-
-func (x *Delay) GetLatencyMs() uint32 {
-	if x != nil {
-		return x.LatencyMs
-	}
-	return 0
-}
-
-func (x *Delay) GetWaitMs() uint32 {
-	if x != nil {
-		return x.WaitMs
-	}
-	return 0
-}
-
-func (x *Delay) GetRefusalAgeMs() uint32 {
-	if x != nil && x.RefusalAgeMs != nil {
-		return *x.RefusalAgeMs
-	}
-	return 0
-}
-
-func (x *Delay) GetLatencyAgeMs() uint32 {
-	if x != nil {
-		return x.LatencyAgeMs
-	}
-	return 0
-}
-
 // ProvenEntry is the entry logged under a submission's principal and ID. If it
 // holds other content than the submission, it proves a conflict.
 type ProvenEntry struct {
@@ -758,7 +594,7 @@ type ProvenEntry struct {
 
 func (x *ProvenEntry) Reset() {
 	*x = ProvenEntry{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[9]
+	mi := &file_bulwark_v1_council_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +606,7 @@ func (x *ProvenEntry) String() string {
 func (*ProvenEntry) ProtoMessage() {}
 
 func (x *ProvenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[9]
+	mi := &file_bulwark_v1_council_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +619,7 @@ func (x *ProvenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEntry.ProtoReflect.Descriptor instead.
 func (*ProvenEntry) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{9}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProvenEntry) GetTag() uint64 {
@@ -824,7 +660,7 @@ type TaggedRefusal struct {
 
 func (x *TaggedRefusal) Reset() {
 	*x = TaggedRefusal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[10]
+	mi := &file_bulwark_v1_council_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +672,7 @@ func (x *TaggedRefusal) String() string {
 func (*TaggedRefusal) ProtoMessage() {}
 
 func (x *TaggedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[10]
+	mi := &file_bulwark_v1_council_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +685,7 @@ func (x *TaggedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaggedRefusal.ProtoReflect.Descriptor instead.
 func (*TaggedRefusal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{10}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaggedRefusal) GetTag() uint64 {
@@ -878,7 +714,7 @@ type GetCouncilRequest struct {
 
 func (x *GetCouncilRequest) Reset() {
 	*x = GetCouncilRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[11]
+	mi := &file_bulwark_v1_council_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +726,7 @@ func (x *GetCouncilRequest) String() string {
 func (*GetCouncilRequest) ProtoMessage() {}
 
 func (x *GetCouncilRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[11]
+	mi := &file_bulwark_v1_council_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +739,7 @@ func (x *GetCouncilRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCouncilRequest.ProtoReflect.Descriptor instead.
 func (*GetCouncilRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{11}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetCouncilRequest) GetMembershipSequence() uint64 {
@@ -941,7 +777,7 @@ type GetCouncilResponse struct {
 
 func (x *GetCouncilResponse) Reset() {
 	*x = GetCouncilResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[12]
+	mi := &file_bulwark_v1_council_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +789,7 @@ func (x *GetCouncilResponse) String() string {
 func (*GetCouncilResponse) ProtoMessage() {}
 
 func (x *GetCouncilResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[12]
+	mi := &file_bulwark_v1_council_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +802,7 @@ func (x *GetCouncilResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCouncilResponse.ProtoReflect.Descriptor instead.
 func (*GetCouncilResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{12}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCouncilResponse) GetTransitions() [][]byte {
@@ -1033,7 +869,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +881,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +894,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetPrincipal() string {
@@ -1099,7 +935,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +947,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +960,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetCertificate() []byte {
@@ -1156,7 +992,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1004,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1017,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHistoryRequest) GetIndexes() []uint64 {
@@ -1224,7 +1060,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1072,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1085,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHistoryResponse) GetCertificates() [][]byte {
@@ -1319,7 +1155,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1167,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1180,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetIsReadable() bool {
@@ -1450,7 +1286,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1298,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1311,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cause) GetReason() uint32 {
@@ -1530,7 +1366,7 @@ type Requirement struct {
 
 func (x *Requirement) Reset() {
 	*x = Requirement{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1378,7 @@ func (x *Requirement) String() string {
 func (*Requirement) ProtoMessage() {}
 
 func (x *Requirement) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1391,7 @@ func (x *Requirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
 func (*Requirement) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Requirement) GetRole() string {
@@ -1586,7 +1422,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1434,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1447,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveRequest) GetIndex() uint64 {
@@ -1645,7 +1481,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1493,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1506,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveResponse) GetCertificate() []byte {
@@ -1695,7 +1531,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1543,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1556,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
 }
 
 type GetStatusResponse struct {
@@ -1780,7 +1616,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1628,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1641,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatusResponse) GetMemberId() uint32 {
@@ -2056,7 +1892,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +1904,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +1917,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetIdentityRequest) GetOmitRoles() bool {
@@ -2106,7 +1942,7 @@ type GetIdentityResponse struct {
 
 func (x *GetIdentityResponse) Reset() {
 	*x = GetIdentityResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +1954,7 @@ func (x *GetIdentityResponse) String() string {
 func (*GetIdentityResponse) ProtoMessage() {}
 
 func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +1967,7 @@ func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityResponse.ProtoReflect.Descriptor instead.
 func (*GetIdentityResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetIdentityResponse) GetPrincipal() string {
@@ -2176,7 +2012,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2024,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2037,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPendingRequest) GetStartIndex() uint64 {
@@ -2237,7 +2073,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2085,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2098,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPendingResponse) GetCertificates() [][]byte {
@@ -2288,7 +2124,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2136,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2149,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -2333,7 +2169,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2181,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2194,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2395,7 +2231,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2243,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2256,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2472,7 +2308,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2320,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2333,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2529,7 +2365,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2377,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2390,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2594,7 +2430,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2442,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2455,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2651,7 +2487,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2499,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2512,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 type GetPolicyResponse struct {
@@ -2705,7 +2541,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2553,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2566,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2822,7 +2658,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2670,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2683,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2876,7 +2712,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2724,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2737,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -2939,7 +2775,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +2787,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +2800,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Principal) GetName() string {
@@ -3034,7 +2870,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +2882,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +2895,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Period) GetStartsAtUs() int64 {
@@ -3086,7 +2922,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +2934,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +2947,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoleGrant) GetRole() string {
@@ -3147,7 +2983,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +2995,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3008,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3229,7 +3065,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3077,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3090,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3283,7 +3119,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3131,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3144,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3341,7 +3177,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3189,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3202,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListOperationsRequest) GetStartName() string {
@@ -3409,7 +3245,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3257,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3270,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
@@ -3465,7 +3301,7 @@ type ActiveOperation struct {
 
 func (x *ActiveOperation) Reset() {
 	*x = ActiveOperation{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3313,7 @@ func (x *ActiveOperation) String() string {
 func (*ActiveOperation) ProtoMessage() {}
 
 func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3326,7 @@ func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
 func (*ActiveOperation) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ActiveOperation) GetResource() string {
@@ -3532,7 +3368,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3380,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3393,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Resource) GetName() string {
@@ -3600,7 +3436,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3448,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3461,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3697,7 +3533,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[49]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3545,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[49]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3558,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3761,38 +3597,21 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x10omit_transitions\x18\x02 \x01(\bR\x0fomitTransitions\"a\n" +
 	"\x0eSubmitResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xce\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xab\x01\n" +
 	"\x13SubmitStreamRequest\x128\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x16.bulwark.v1.SubmissionR\vsubmissions\x12/\n" +
 	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12)\n" +
-	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\x12!\n" +
-	"\fqueries_load\x18\x04 \x01(\bR\vqueriesLoad\"Q\n" +
+	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\"8\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\x12\x17\n" +
-	"\ais_copy\x18\x03 \x01(\bR\x06isCopy\"\xb4\x02\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xfb\x01\n" +
 	"\x14SubmitStreamResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.bulwark.v1.ProvenEntryR\aentries\x125\n" +
 	"\brefusals\x18\x04 \x03(\v2\x19.bulwark.v1.TaggedRefusalR\brefusals\x12,\n" +
-	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\x127\n" +
-	"\vload_report\x18\x06 \x01(\v2\x16.bulwark.v1.LoadReportR\n" +
-	"loadReport\"V\n" +
-	"\n" +
-	"LoadReport\x12)\n" +
-	"\x06delays\x18\x01 \x03(\v2\x11.bulwark.v1.DelayR\x06delays\x12\x1d\n" +
-	"\n" +
-	"is_stalled\x18\x02 \x01(\bR\tisStalled\"\xca\x01\n" +
-	"\x05Delay\x12%\n" +
-	"\x0eprincipal_hash\x18\x01 \x01(\x06R\rprincipalHash\x12\x1d\n" +
-	"\n" +
-	"latency_ms\x18\x02 \x01(\rR\tlatencyMs\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12)\n" +
-	"\x0erefusal_age_ms\x18\x04 \x01(\rH\x00R\frefusalAgeMs\x88\x01\x01\x12$\n" +
-	"\x0elatency_age_ms\x18\x05 \x01(\rR\flatencyAgeMsB\x11\n" +
-	"\x0f_refusal_age_ms\"a\n" +
+	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\"a\n" +
 	"\vProvenEntry\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -4104,7 +3923,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -4114,118 +3933,114 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*SubmitStreamRequest)(nil),    // 5: bulwark.v1.SubmitStreamRequest
 	(*Submission)(nil),             // 6: bulwark.v1.Submission
 	(*SubmitStreamResponse)(nil),   // 7: bulwark.v1.SubmitStreamResponse
-	(*LoadReport)(nil),             // 8: bulwark.v1.LoadReport
-	(*Delay)(nil),                  // 9: bulwark.v1.Delay
-	(*ProvenEntry)(nil),            // 10: bulwark.v1.ProvenEntry
-	(*TaggedRefusal)(nil),          // 11: bulwark.v1.TaggedRefusal
-	(*GetCouncilRequest)(nil),      // 12: bulwark.v1.GetCouncilRequest
-	(*GetCouncilResponse)(nil),     // 13: bulwark.v1.GetCouncilResponse
-	(*GetRequest)(nil),             // 14: bulwark.v1.GetRequest
-	(*GetResponse)(nil),            // 15: bulwark.v1.GetResponse
-	(*GetHistoryRequest)(nil),      // 16: bulwark.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 17: bulwark.v1.GetHistoryResponse
-	(*Progress)(nil),               // 18: bulwark.v1.Progress
-	(*Cause)(nil),                  // 19: bulwark.v1.Cause
-	(*Requirement)(nil),            // 20: bulwark.v1.Requirement
-	(*ProveRequest)(nil),           // 21: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 22: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 23: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 24: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 25: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 26: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 27: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 28: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 29: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 30: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),      // 31: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 32: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),          // 33: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 34: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 35: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 36: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 37: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 38: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 39: bulwark.v1.Principal
-	(*Period)(nil),                 // 40: bulwark.v1.Period
-	(*RoleGrant)(nil),              // 41: bulwark.v1.RoleGrant
-	(*PrincipalKey)(nil),           // 42: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 43: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 44: bulwark.v1.ListResourcesResponse
-	(*ListOperationsRequest)(nil),  // 45: bulwark.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil), // 46: bulwark.v1.ListOperationsResponse
-	(*ActiveOperation)(nil),        // 47: bulwark.v1.ActiveOperation
-	(*Resource)(nil),               // 48: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 49: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 50: bulwark.v1.SearchResponse
-	nil,                            // 51: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 52: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*ProvenEntry)(nil),            // 8: bulwark.v1.ProvenEntry
+	(*TaggedRefusal)(nil),          // 9: bulwark.v1.TaggedRefusal
+	(*GetCouncilRequest)(nil),      // 10: bulwark.v1.GetCouncilRequest
+	(*GetCouncilResponse)(nil),     // 11: bulwark.v1.GetCouncilResponse
+	(*GetRequest)(nil),             // 12: bulwark.v1.GetRequest
+	(*GetResponse)(nil),            // 13: bulwark.v1.GetResponse
+	(*GetHistoryRequest)(nil),      // 14: bulwark.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 15: bulwark.v1.GetHistoryResponse
+	(*Progress)(nil),               // 16: bulwark.v1.Progress
+	(*Cause)(nil),                  // 17: bulwark.v1.Cause
+	(*Requirement)(nil),            // 18: bulwark.v1.Requirement
+	(*ProveRequest)(nil),           // 19: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),          // 20: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),       // 21: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 22: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),     // 23: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),    // 24: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),     // 25: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),    // 26: bulwark.v1.ListPendingResponse
+	(*ListEvidenceRequest)(nil),    // 27: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),   // 28: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),      // 29: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 30: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),          // 31: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),         // 32: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),       // 33: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),      // 34: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),  // 35: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil), // 36: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),              // 37: bulwark.v1.Principal
+	(*Period)(nil),                 // 38: bulwark.v1.Period
+	(*RoleGrant)(nil),              // 39: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),           // 40: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),   // 41: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 42: bulwark.v1.ListResourcesResponse
+	(*ListOperationsRequest)(nil),  // 43: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil), // 44: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),        // 45: bulwark.v1.ActiveOperation
+	(*Resource)(nil),               // 46: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 47: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 48: bulwark.v1.SearchResponse
+	nil,                            // 49: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 50: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
 	2,  // 1: bulwark.v1.SubmitResponse.summary:type_name -> bulwark.v1.Summary
 	6,  // 2: bulwark.v1.SubmitStreamRequest.submissions:type_name -> bulwark.v1.Submission
-	10, // 3: bulwark.v1.SubmitStreamResponse.entries:type_name -> bulwark.v1.ProvenEntry
-	11, // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
-	8,  // 5: bulwark.v1.SubmitStreamResponse.load_report:type_name -> bulwark.v1.LoadReport
-	9,  // 6: bulwark.v1.LoadReport.delays:type_name -> bulwark.v1.Delay
-	1,  // 7: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
-	2,  // 8: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
-	18, // 9: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
-	20, // 10: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
-	19, // 11: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
-	19, // 12: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
-	2,  // 13: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	51, // 14: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	52, // 15: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	39, // 16: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	42, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	40, // 18: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
-	41, // 19: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
-	40, // 20: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
-	40, // 21: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	48, // 22: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	47, // 23: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
-	3,  // 24: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 25: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	12, // 26: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 27: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	14, // 28: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	16, // 29: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	21, // 30: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	23, // 31: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	25, // 32: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	27, // 33: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	29, // 34: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	31, // 35: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	33, // 36: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	35, // 37: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	37, // 38: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	43, // 39: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	45, // 40: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
-	49, // 41: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 42: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 43: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	13, // 44: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 45: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	15, // 46: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	17, // 47: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	22, // 48: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	24, // 49: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	26, // 50: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	28, // 51: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	30, // 52: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	32, // 53: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	34, // 54: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	36, // 55: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	38, // 56: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	44, // 57: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	46, // 58: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
-	50, // 59: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	42, // [42:60] is the sub-list for method output_type
-	24, // [24:42] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 3: bulwark.v1.SubmitStreamResponse.entries:type_name -> bulwark.v1.ProvenEntry
+	9,  // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
+	1,  // 5: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
+	2,  // 6: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
+	16, // 7: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
+	18, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
+	17, // 9: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
+	17, // 10: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
+	2,  // 11: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
+	49, // 12: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	50, // 13: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	37, // 14: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	40, // 15: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	38, // 16: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	39, // 17: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	38, // 18: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	38, // 19: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	46, // 20: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	45, // 21: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	3,  // 22: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 23: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	10, // 24: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	10, // 25: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 26: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 27: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	19, // 28: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	21, // 29: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	23, // 30: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	25, // 31: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	27, // 32: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	29, // 33: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	31, // 34: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	33, // 35: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	35, // 36: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	41, // 37: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	43, // 38: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	47, // 39: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 40: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 41: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 42: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	11, // 43: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 44: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 45: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	20, // 46: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	22, // 47: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	24, // 48: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	26, // 49: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	28, // 50: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	30, // 51: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	32, // 52: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	34, // 53: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	36, // 54: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	42, // 55: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	44, // 56: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	48, // 57: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -4233,15 +4048,14 @@ func file_bulwark_v1_council_proto_init() {
 	if File_bulwark_v1_council_proto != nil {
 		return
 	}
-	file_bulwark_v1_council_proto_msgTypes[8].OneofWrappers = []any{}
-	file_bulwark_v1_council_proto_msgTypes[17].OneofWrappers = []any{}
+	file_bulwark_v1_council_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
