@@ -24,6 +24,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- `findStart` in `internal/audit` does not check a member's claimed start again after a transient failure. With `--member`, the audit would then wait for deleted entries until its timeout.
 - The scan for approvers does not stop at a deleted segment, and a segment that no quorum can read stops the search index of every later one.
 - A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.

@@ -56,6 +56,17 @@ func TestMembersDeleteAndANewOneJoins(t *testing.T) {
 	defer newMember.Close()
 	require.WaitUntil(t, counciltest.Timeout, "the new member has the retained log", func() bool { return readStart(newID) == start })
 	ctx := counciltest.NewContext(t)
+	// The file is visible before its directory is synced, and the member states its start only after that.
+	require.WaitUntil(t, counciltest.Timeout, "the new member states its start", func() bool {
+		httpClient, baseURL, err := councilClient.HTTPClient(auditor, newID)
+		require.NoError(t, err)
+		response, err := httpClient.Do(require.Value(http.NewRequestWithContext(ctx, http.MethodGet, baseURL+logstore.RoutePrefix+"tip", nil)))
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.Header.Get(logstore.LogStartHeader) != ""
+	})
 	for _, index := range []uint64{start.LogSize, requestCount / 2, requestCount} {
 		require.Value(newMember.Prove(ctx, auditor, index))
 	}
