@@ -37,6 +37,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [run-to-completion](run-to-completion.md): Fewer thread wake-ups between socket and vote
 - [capacity](capacity.md): The highest rate on one machine
 - [redemption-load](redemption-load.md): The lab's load with redemptions, and their roofline and first profile
+- [redemption-citations](redemption-citations.md): Citing an approval by its leaf, the table that the state keeps, and each change's gain
 - [redemption-witness](redemption-witness.md): The design of citations that lost, whose proofs travel unlogged
 - [device-confirmations](device-confirmations.md): Cheaper confirmations beside each redemption, and what they must keep
 - [thousand-machines](thousand-machines.md): The run with 1,000 client machines
@@ -82,6 +83,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [client-api](client-api.md): The API and the Go client
 - [client-stability](client-stability.md): Probes and the retry budget, so that a client does not amplify a stall or an overload
 - [client-retries](client-retries.md): Draining refused calls, copies that do not help, a frozen leader's site, and withholding beside a Byzantine leader
+- [request-path](request-path.md): Batches, manifests and cuts, the options for each, and what keeps that design out of the product
 - [load-reports](load-reports.md): Routing by what members report: better in simulation, worse on one saturated machine, and not in the product
 - [client-routing](client-routing.md): Choosing a member, and hedging
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council

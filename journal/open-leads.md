@@ -14,6 +14,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could deny what should be allowed
 
+- If exactly f honest members report a [time lag](suspended-hosts.md#time-windows), a faulty one can start and end it every 5 s. A device whose own clock has stepped too might then refuse new approvals.
 - A clock that is 35 days slow replaces a good confirmation of the pin with an old one, so the pin is stale once the clock is corrected. The error names the remedy. It was seen once.
 - With over 16 approvers, the suspension of one whose review did not count also denied the redemption. It was seen once, under rules version 4.
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
@@ -24,6 +25,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- The cost of a change does not count the grants and keys that a changed principal already has.
 - `findStart` in `internal/audit` does not check a member's claimed start again after a transient failure. With `--member`, the audit would then wait for deleted entries until its timeout.
 - The scan for approvers does not stop at a deleted segment, and a segment that no quorum can read stops the search index of every later one.
 - A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.

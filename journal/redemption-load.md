@@ -1,6 +1,6 @@
 # A load in which devices redeem the approvals
 
-Status: the lab has the load and the check. A redemption still embeds its certificate, and this entry is the baseline for changing that.
+Status: the lab has the load and the check. This entry is the baseline, in which a redemption embedded its certificate. It now [cites its approval](redemption-citations.md).
 
 ## The problem
 
