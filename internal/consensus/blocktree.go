@@ -23,8 +23,6 @@ type blockNode struct {
 	body      *state.Body
 	// isPreverifying reports that the host has yet to deliver body.
 	isPreverifying bool
-	// isRelayed reports that source relayed the leader's entries unchecked.
-	isRelayed bool
 
 	// frontier is set once the block is executed, and invalid if that failed.
 	frontier *merkle.Frontier
@@ -46,7 +44,7 @@ func (n *blockNode) getID() signer.BlockID {
 // isAuthentic reports that the entries are known to be those of the header.
 func (n *blockNode) isAuthentic() bool { return n.frontier != nil || n.isStored }
 
-// markCertified records that a QC certifies the header. A block that was refused as a proposal is then judged again.
+// markCertified records that a QC certifies the header.
 func (n *blockNode) markCertified() {
 	if !n.isCertified {
 		n.skipsSignatures = n.invalid == nil && !n.isPreverifying

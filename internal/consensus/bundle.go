@@ -85,10 +85,7 @@ func (c *Core) receiveBundle(sender *peer, bundle *wire.Bundle) {
 // countNeededVotes returns how many more verified votes for statement the member has a use for.
 func (c *Core) countNeededVotes(round *round, statement *certificate.Statement) int {
 	phase := getPhase(statement.Kind)
-	switch {
-	case phase == firstPhase && c.view.leader == c.self:
-		return len(round.statements[phase]) // they show which members a relay has left without the proposal
-	case !c.isQCNeeded(phase, round.key):
+	if !c.isQCNeeded(phase, round.key) {
 		return 0
 	}
 	count := c.epoch.membership.QuorumSize()
@@ -100,8 +97,8 @@ func (c *Core) countNeededVotes(round *round, statement *certificate.Statement) 
 	return count
 }
 
-// isForProposal reports whether a vote is for the proposal that this member holds for its round.
-func (c *Core) isForProposal(vote *certificate.Statement) bool {
+// isForBuiltBlock reports whether a vote is for the block that this member has built for its round.
+func (c *Core) isForBuiltBlock(vote *certificate.Statement) bool {
 	round := c.rounds[vote.Rank()]
-	return isVote(vote.Kind) && round != nil && round.proposal != nil && round.proposal.Hash == vote.Hash
+	return isVote(vote.Kind) && round != nil && round.built != nil && round.built.hash == vote.Hash
 }

@@ -13,14 +13,11 @@ import (
 const (
 	// VoteWindow is how far above its committed height a member votes.
 	VoteWindow = 32
-	// receiveWindow is how far above it a member keeps proposals and votes.
+	// receiveWindow is how far above it a member keeps votes.
 	receiveWindow = 2 * VoteWindow
 	// HistoryWindow is how far below it a member keeps blocks for lagging peers.
 	HistoryWindow = 128
 
-	// MaxCostInFlight is the cost of uncommitted blocks at which a member votes for no
-	// further one. It bounds what a Byzantine leader can leave for its successor to fetch.
-	MaxCostInFlight = 3 * state.MaxBlockCost
 	// maxBlockBytes adds the last input, outcomes and system entries to state.MaxBlockSize.
 	maxBlockBytes = 3 << 20
 )
@@ -34,16 +31,12 @@ type Host interface {
 	OrderLeaders(membership *certificate.Membership, seal *certificate.Header) []certificate.MemberID
 	// IsBehindPeers reports that an honest peer claims a later epoch, or a log that is VoteWindow longer.
 	IsBehindPeers() bool
-	// MayExtend reports whether the member executes a new block now, after uncommitted ones of the given
-	// cost. MayRejoinSeal reports whether it votes now for one that holds a rejoin. Both only delay a vote.
-	MayExtend(costInFlight int) bool
+	// MayRejoinSeal reports whether the member votes now for a block that holds a rejoin. It only delays a vote.
 	MayRejoinSeal() bool
 	// MayRedeem reports whether the member knows the age of every approval, which a vote for a redemption needs.
 	MayRedeem() bool
 	// IsIgnoring reports whether peer is serving a penalty.
 	IsIgnoring(peer certificate.MemberID) bool
-	// AcceptsEntries reports whether the entries of a proposal from peer, which is not the leader, are taken.
-	AcceptsEntries(peer certificate.MemberID) bool
 }
 
 // Effects has the two effects that cannot wait for the end of a step. All others are events.

@@ -40,7 +40,7 @@ type Core struct {
 	epoch epochState
 	view  viewState
 	tree  blockTree
-	// rounds holds recent votes, proposals and QCs.
+	// rounds holds recent votes and QCs, and names the built blocks.
 	rounds map[certificate.Rank]*round
 	// quorumRounds have matching votes that are due to be verified.
 	quorumRounds []*round
@@ -123,8 +123,6 @@ func (c *Core) dispatch(sender *peer, message wire.Message) {
 		return
 	}
 	switch message := message.(type) {
-	case *wire.Proposal:
-		c.receiveProposal(sender, message)
 	case *wire.Votes:
 		c.receiveStatements(sender, message.Votes)
 	case *wire.Bundle:
@@ -141,7 +139,7 @@ func (c *Core) dispatch(sender *peer, message wire.Message) {
 // Settle makes TakeEvent apply what the recorded messages prove, until they prove nothing more.
 func (c *Core) Settle() { c.isSettling, c.executedCost = true, 0 }
 
-// Vote makes TakeEvent sign whatever the rules allow in the current state, except a proposal.
+// Vote makes TakeEvent sign whatever the rules allow in the current state.
 func (c *Core) Vote() { c.isVoteDue = true }
 
 // runStep does the most urgent piece of unfinished work, and reports whether there was any.

@@ -4,7 +4,7 @@
 // A Core has no goroutine, timer, socket or disk, and decides nothing by how long
 // it has waited. Its caller reports messages, calls Settle and Vote, and after each
 // call takes the results from TakeEvent.
-// The caller chooses when to change the view and when to propose, and carries
+// The caller chooses when to change the view and which block to build, and carries
 // the signatures that package signer releases. No choice of the caller can break safety.
 //
 // Receive only validates and records. Vote derives every signature from the

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // EventKind says what an Event reports, and which of its fields are set.
@@ -17,10 +16,6 @@ const (
 	// EventPenalty reports that Member sent what no honest member sends, for which Cause is the
 	// reason. The caller then makes Host.IsIgnoring hold for a while.
 	EventPenalty EventKind = iota + 1
-	// EventRejectedEntries reports that entries which Member relayed did not match their header.
-	EventRejectedEntries
-	// EventProposal reports a Proposal from Member whose vote is verified. IsNew is false if its block was already held.
-	EventProposal
 	// EventQC reports a verified QC that the member did not have.
 	EventQC
 	// EventExecution reports the Layer of a valid Block that the member has built or executed.
@@ -39,14 +34,12 @@ const (
 type Event struct {
 	Kind   EventKind
 	Member certificate.MemberID
-	IsNew  bool
 	Cause  string
 
-	Block    *certificate.Block
-	Proposal *wire.Proposal
-	QC       *certificate.QC
-	Layer    *state.Layer
-	Commit   *Commit
+	Block  *certificate.Block
+	QC     *certificate.QC
+	Layer  *state.Layer
+	Commit *Commit
 }
 
 // Commit is a run of consecutive blocks of one epoch, finalized by one QC.

@@ -8,7 +8,7 @@ import (
 
 func TestEventsAreTakenInOrderWithoutAllocation(t *testing.T) {
 	core, qc := new(Core), new(certificate.QC)
-	events := []Event{{Kind: EventView}, {Kind: EventQC, QC: qc}, {Kind: EventProposal, Member: 3, IsNew: true}}
+	events := []Event{{Kind: EventView}, {Kind: EventQC, QC: qc}, {Kind: EventPenalty, Member: 3, Cause: "a cause"}}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		for _, event := range events {
 			core.emitEvent(event)

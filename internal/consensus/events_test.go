@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"strings"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -18,8 +19,7 @@ var eventHandlers = map[string]func(*member, event){
 	"start":          (*member).start,
 	"restart":        (*member).restart,
 	"block":          (*member).defineBlock,
-	"propose":        (*member).propose,
-	"proposal":       (*member).receiveProposal,
+	"cut":            (*member).receiveCut,
 	"vote":           (*member).receiveVotes,
 	"qc":             (*member).receiveQC,
 	"view-change":    (*member).receiveViewChange,
@@ -28,6 +28,7 @@ var eventHandlers = map[string]func(*member, event){
 	"fetched":        (*member).receiveBlocks,
 	"save-disk":      func(m *member, _ event) { m.savedDisk = m.disk.Clone(1) },
 	"enter-view":     func(m *member, e event) { m.core.EnterView(parseNumber(e.arguments[0])) },
+	"wait":           func(m *member, e event) { m.now = m.now.Add(require.Value(time.ParseDuration(e.arguments[0]))) },
 	"store-seal":     func(m *member, _ event) { m.core.MarkSealStored(m.core.Epoch()) },
 	"suspend":        func(m *member, _ event) { m.core.Suspend() },
 	"resume":         func(m *member, _ event) { m.resumeFromLog() },
@@ -40,7 +41,7 @@ func (m *member) start(e event) {
 	m.council, m.self = statetest.New(m.t, memberCount, 1, rules), e.takeMember("self", 0)
 	m.blocks, m.switches = make(map[string]*namedBlock), make(map[string]bool)
 	m.addBlock("genesis", nil, &certificate.Block{Header: m.council.Tip, Entries: m.council.Entries})
-	m.nonce = certificate.Hash{}
+	m.nonce, m.now = certificate.Hash{}, councilTime
 	m.logTip, m.disk = m.blocks["genesis"], memdisk.New(1)
 	require.NoError(m.t, signer.InitializeWith(m.disk, dataPath, walOptions))
 	m.startProcess()
@@ -52,18 +53,6 @@ func (m *member) restart(e event) {
 	m.disk = map[string]*memdisk.Disk{"current": m.disk, "saved": m.savedDisk, "empty": memdisk.New(1)}[e.takeString("disk", "current")]
 	m.startProcess()
 	m.core.MarkSealStored(m.core.Epoch())
-}
-
-func (m *member) propose(e event) {
-	inputs := m.makeInputs(e, m.core.Epoch())
-	pipeline, canPropose := m.core.FindPipeline()
-	if !canPropose {
-		m.printEffect("cannot propose")
-		return
-	}
-	m.core.Propose(pipeline, inputs)
-	block := *m.core.FindBlock(m.signer.Current().Prepare.Hash)
-	m.addBlock(e.arguments[0], m.getBlock(m.findName(block.Parent)), &block)
 }
 
 func (m *member) makeVote(kind, name string, view uint64) certificate.Statement {
@@ -99,12 +88,13 @@ func (e event) applySignatureOption(signature *certificate.Signature) {
 	}
 }
 
-func (m *member) receiveProposal(e event) {
-	name, view := e.arguments[0], e.takeNumber("view", 0)
-	signerID := e.takeMember("signer", certificate.MemberID(view%memberCount))
-	vote := m.council.Sign(signerID, m.makeVote("prepare", name, view))
-	e.applySignatureOption(&vote.Signature)
-	m.receiveMessage(e.takeMember("from", signerID), &wire.Proposal{Vote: vote, Block: m.copyBlock(name, e)})
+// receiveCut keeps the first cut of each height, as package ordering does.
+func (m *member) receiveCut(e event) {
+	block := m.getBlock(e.arguments[0])
+	key := certificate.Rank{Epoch: block.Epoch, View: e.takeNumber("view", 0), Height: block.Height}
+	if _, isHeld := m.cuts[key]; !isHeld {
+		m.cuts[key] = heldCut{block, m.now}
+	}
 }
 
 func (m *member) receiveVotes(e event) {

@@ -70,13 +70,6 @@ func (c *Core) findLast(chain []*blockNode) *blockNode {
 	return chain[len(chain)-1]
 }
 
-func sumCosts(chain []*blockNode) (cost int) {
-	for _, node := range chain {
-		cost += node.layer.Cost()
-	}
-	return cost
-}
-
 func (n *blockNode) needsPreverify() bool {
 	return n.body == nil && n.frontier == nil && n.invalid == nil &&
 		(!n.skipsSignatures && len(n.block.Entries) >= minPreverifiedCount || state.MayHoldChangeSet(n.block.Entries))
@@ -103,11 +96,7 @@ func (c *Core) FinishPreverify(block *certificate.Block, body *state.Body) {
 // a signed header with other entries, so that says nothing about the block itself.
 func (c *Core) discardEntries(node *blockNode) {
 	delete(c.tree.nodes, node.hash)
-	if node.isRelayed {
-		c.emitEvent(Event{Kind: EventRejectedEntries, Member: node.source}) // a penalty would let a leader silence honest relays
-	} else {
-		c.penalize(c.getPeer(node.source), "block entries do not match the header")
-	}
+	c.penalize(c.getPeer(node.source), "block entries do not match the header")
 }
 
 // execute validates node on top of parent and records the result in node. It

@@ -23,7 +23,7 @@ import (
 const (
 	memberCount = 4
 	dataPath    = "data"
-	// councilTime is constant. Each block is 1 µs later than its parent, unless its event says otherwise.
+	// councilTime is the time at the start. Each block is 1 µs later than its parent, unless its event says otherwise.
 	councilTime = chaintest.GenesisTime + 1000
 )
 
@@ -44,9 +44,17 @@ type member struct {
 
 	// switches holds the conditions that the event "set" has turned on.
 	switches     map[string]bool
+	now          certificate.Timestamp
+	cuts         map[certificate.Rank]heldCut
 	preverifying []*certificate.Block
 	executedCost int
 	lastStatus   string
+}
+
+// heldCut stands for a cut from which the member would build block.
+type heldCut struct {
+	block     *namedBlock
+	arrivedAt certificate.Timestamp
 }
 
 func (m *member) printEffect(format string, arguments ...any) {
@@ -56,6 +64,7 @@ func (m *member) printEffect(format string, arguments ...any) {
 // startProcess opens the disk, and resumes a new Core from the log.
 func (m *member) startProcess() {
 	m.nonce[0]++
+	m.cuts = make(map[certificate.Rank]heldCut)
 	m.machine, m.preverifying, m.lastStatus = m.replayChain(m.logTip), nil, ""
 	self, _ := m.council.Council.Membership().Find(m.self)
 	keyring := signer.NewKeyring(m.council.Council.ID(), m.self, []ed25519.PrivateKey{m.council.PrivateKey(self.SigningKey)})
@@ -87,6 +96,9 @@ func (m *member) advance() {
 		m.core.Settle()
 		m.core.Vote()
 		m.printCoreEvents()
+		m.buildBlocks()
+		m.core.Vote()
+		m.printCoreEvents()
 		if m.executedCost >= 2*state.MaxBlockCost {
 			m.printEffect("BROKEN INVARIANT: executed a cost of %d in one turn", m.executedCost)
 		}
@@ -97,6 +109,20 @@ func (m *member) advance() {
 	if status := m.describeStatus(); status != m.lastStatus {
 		m.lastStatus = status
 		m.printEffect("status: %s", status)
+	}
+}
+
+// buildBlocks builds each cut whose block is a child of the head.
+func (m *member) buildBlocks() {
+	for !m.switches["builder-paused"] {
+		head, isUsable := m.core.FindHead()
+		cut, isHeld := m.cuts[certificate.Rank{Epoch: m.core.Epoch(), View: m.core.View(), Height: head.Height + 1}]
+		if !isUsable || !isHeld || head.GetChildContext(0).Time != cut.block.parent.Time+1 {
+			return
+		}
+		layer := require.Value(m.machine.Execute(head.Layer, head.GetChildContext(cut.block.Time), state.ParseBody(cut.block.Entries)))
+		m.core.AddBlock(head, cut.block.Time, consensus.Arrival{Monotonic: time.Second, Council: cut.arrivedAt}, layer, cut.block.Entries)
+		m.printCoreEvents()
 	}
 }
 
@@ -121,8 +147,6 @@ func (m *member) writeBatch() (hasWritten bool) {
 	require.NoError(m.t, batch.Write(0))
 	for _, message := range m.signer.Release(batch) {
 		switch message := message.(type) {
-		case *wire.Proposal:
-			m.printEffect("send proposal %s", m.describeSlot(&message.Vote.Statement))
 		case *wire.Votes:
 			for _, vote := range message.Votes {
 				m.printEffect("send %s %s", vote.Kind, m.describeSlot(&vote.Statement))
@@ -155,8 +179,8 @@ func (m *member) describeStatus() string {
 		"lacks " + m.findName(missing.Hash): qc != nil,
 		describeFence(m.core.GetFence()):    m.core.GetFence() != 0,
 		"awaits the stored seal":            !m.core.IsSealStored(),
-		"has an invalid proposal":           m.core.HasInvalidProposal(),
-		"has an untimely proposal":          m.core.HasUntimelyProposal(),
+		"has an untimely block":             m.core.HasUntimelyBlock(),
+		"may lead":                          m.core.CanLead(),
 		"asks to rejoin":                    !m.core.IsSuspended() && m.core.MakeRejoin() != nil,
 		"has failed":                        m.core.Err() != nil,
 	} {
@@ -175,21 +199,16 @@ func describeFence(height uint64) string {
 	return fmt.Sprint("has fence ", height)
 }
 
-func (m *member) ReadClocks() (time.Duration, certificate.Timestamp) { return time.Second, councilTime }
+func (m *member) ReadClocks() (time.Duration, certificate.Timestamp) { return time.Second, m.now }
 
 func (m *member) OrderLeaders(*certificate.Membership, *certificate.Header) []certificate.MemberID {
 	return []certificate.MemberID{0, 1, 2, 3}
 }
 
 func (m *member) IsBehindPeers() bool                  { return m.switches["behind-peers"] }
-func (m *member) MayExtend(int) bool                   { return !m.switches["pace-exceeded"] }
 func (m *member) MayRedeem() bool                      { return !m.switches["time-discontinuity"] }
 func (m *member) MayRejoinSeal() bool                  { return !m.switches["leader-is-new"] }
 func (m *member) IsIgnoring(certificate.MemberID) bool { return m.switches["ignoring-peers"] }
-
-func (m *member) AcceptsEntries(peer certificate.MemberID) bool {
-	return m.switches[fmt.Sprintf("relay-%d", peer)]
-}
 
 func (m *member) Append(blocks []*certificate.Block, _ *certificate.QC) error {
 	for _, block := range blocks {
@@ -215,8 +234,6 @@ func (m *member) printCoreEvents() {
 		switch event.Kind {
 		case consensus.EventPenalty:
 			m.printEffect("penalize %d: %s", event.Member, event.Cause)
-		case consensus.EventRejectedEntries:
-			m.printEffect("reject entries from %d", event.Member)
 		case consensus.EventQC:
 			if event.QC.Height > m.logTip.Height {
 				m.printEffect("%s QC %s", event.QC.Kind, m.describeSlot(&event.QC.Statement))
@@ -228,7 +245,7 @@ func (m *member) printCoreEvents() {
 			}
 		case consensus.EventView, consensus.EventEpoch, consensus.EventResumedEpoch:
 			m.printEffect("enter epoch=%d view=%d", m.core.Epoch(), m.core.View())
-		case consensus.EventProposal, consensus.EventCommit:
+		case consensus.EventCommit:
 		}
 	}
 }

@@ -41,11 +41,6 @@ func (c *Core) isIgnoring(peer *peer) bool {
 	return peer.hasQueuedPenalty || c.host.IsIgnoring(peer.id)
 }
 
-// HasPrepared reports whether a peer claims a prepare vote at or above proposal.
-func (c *Core) HasPrepared(id certificate.MemberID, proposal *certificate.Statement) bool {
-	return c.getPeer(id).highest[certificate.KindPrepare].Rank().Compare(proposal.Rank()) >= 0
-}
-
 // recordOwnStatement keeps statement if it is the peer's own highest of its
 // kind. It is not verified: a peer that sends invalid signatures only misleads its own recovery.
 func (p *peer) recordOwnStatement(statement *certificate.SignedStatement) {

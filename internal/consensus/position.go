@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -66,32 +65,18 @@ func (c *Core) FindArrival(hash certificate.Hash) (time.Duration, bool) {
 	return 0, false
 }
 
-// FindNextBlock returns the current leader's block above the last committed one, and when it arrived.
-func (c *Core) FindNextBlock() (header *certificate.Header, arrivedAt time.Duration) {
-	for _, node := range c.tree.nodes {
-		if block := node.block; block.Parent == c.tree.root.hash && block.Proposer == c.view.leader && (header == nil || block.Time > header.Time) {
-			header, arrivedAt = &block.Header, node.arrivedAt
-		}
+// HasUntimelyBlock reports that this member refuses its next prepare vote because of the block's time.
+func (c *Core) HasUntimelyBlock() bool { return c.view.hasUntimelyBlock }
+
+// IsVoteWithheld reports that the time, a rejoin or a redemption of a built block keeps this member from its next prepare vote.
+func (c *Core) IsVoteWithheld() bool { return c.view.isVoteWithheld }
+
+// FindHighestCommitQC returns the QC of CertifiedHeight, or nil.
+func (c *Core) FindHighestCommitQC() *certificate.QC {
+	if len(c.commitQCs) > 0 {
+		return c.commitQCs[len(c.commitQCs)-1]
 	}
-	return header, arrivedAt
-}
-
-// HasUntimelyProposal reports that this member refuses its next prepare vote because of the block's time.
-func (c *Core) HasUntimelyProposal() bool { return c.view.hasUntimelyProposal }
-
-// HasInvalidProposal reports that the current leader has signed a block that is invalid.
-func (c *Core) HasInvalidProposal() bool { return c.view.hasInvalidProposal }
-
-// IsProposed reports whether the input with the given key is in an uncommitted
-// block that this member has voted for in the current view.
-func (c *Core) IsProposed(key certificate.RequestKey) bool {
-	current := c.signer.Current()
-	last, hasVoted := current.LastPrepared()
-	if !hasVoted || current.Epoch != c.epoch.number || current.View != c.view.number {
-		return false
-	}
-	chain, _, _ := c.tree.findChain(last)
-	return slices.ContainsFunc(chain, func(node *blockNode) bool { return node.layer != nil && node.layer.Holds(key) })
+	return c.epoch.commitQC
 }
 
 // HasPreparedChild reports whether this member has voted, in the current view, above the block of one of its votes.

@@ -97,7 +97,7 @@ func (c *Core) verifyQC(sender *peer, qc *certificate.QC) bool {
 }
 
 // verifyNewVotes gives the results of checks, which are those of the votes of qc. It verifies
-// only the ones that the member does not hold as verified, as it does its own and the leader's.
+// only the ones that the member does not hold as verified, as it does its own.
 func (c *Core) verifyNewVotes(qc *certificate.QC, checks []certificate.SignatureCheck) []bool {
 	round, results := c.rounds[qc.Rank()], make([]bool, len(checks))
 	unknown := make([]certificate.SignatureCheck, 0, len(checks))

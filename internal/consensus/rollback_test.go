@@ -13,8 +13,8 @@ import (
 func TestUndetectedRollbackCausesNoDoubleVote(t *testing.T) {
 	m := &member{t: t}
 	for _, line := range []string{
-		"start self=1", "recovery-reply from=2,3", "block A", "block B requests=1", "save-disk", "proposal A",
-		"restart disk=saved", "recovery-reply from=2,3", "proposal B",
+		"start self=1", "recovery-reply from=2,3", "block A", "block B requests=1", "save-disk", "cut A",
+		"restart disk=saved", "recovery-reply from=2,3", "cut B",
 	} {
 		m.runEvent(strings.Fields(line))
 	}
@@ -24,13 +24,17 @@ func TestUndetectedRollbackCausesNoDoubleVote(t *testing.T) {
 	}
 }
 
-// The fence rests on this limit, and a new leader's base can already be at the end of the window.
-func TestLeaderProposesOnlyWithinTheVoteWindow(t *testing.T) {
+// The fence rests on this limit, and a new leader's cuts can be beyond it.
+func TestMemberVotesOnlyWithinTheVoteWindow(t *testing.T) {
 	m := &member{t: t}
 	m.runEvent([]string{"start", "self=0"})
 	m.runEvent([]string{"recovery-reply", "from=2,3"})
+	parent := "genesis"
 	for index := range consensus.VoteWindow + 1 {
-		m.runEvent([]string{"propose", fmt.Sprint("B", index)})
+		name := fmt.Sprint("B", index)
+		m.runEvent([]string{"block", name, "parent=" + parent})
+		m.runEvent([]string{"cut", name})
+		parent = name
 	}
-	require.Equal(t, "proposal count", strings.Count(m.output.String(), "send proposal"), consensus.VoteWindow)
+	require.Equal(t, "vote count", strings.Count(m.output.String(), "send prepare"), consensus.VoteWindow)
 }

@@ -31,10 +31,15 @@ type round struct {
 	// statements is indexed by phase and by position in the membership.
 	statements [phaseCount][]*heldStatement
 	qcs        [phaseCount]*certificate.QC
-	// proposal is the verified prepare vote of the view's leader, or nil.
-	proposal *certificate.SignedStatement
+	// built is the block that this member made from the cut, or nil.
+	built *builtBlock
 	// quorumHashes are the hashes whose votes await formQC.
 	quorumHashes [phaseCount]*certificate.Hash
+}
+
+type builtBlock struct {
+	hash     certificate.Hash
+	isTimely bool
 }
 
 func (r *round) findQC() *certificate.QC {
@@ -136,14 +141,13 @@ func (c *Core) addStatement(round *round, sender *peer, statement *certificate.S
 	if position < 0 {
 		return
 	}
-	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their proposal or QC
+	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their bundle or QC
 		c.evidence.ObserveVerified(c.getNow(), statement)
 	}
 	slot := &round.statements[getPhase(statement.Kind)][position]
 	held := *slot
 	if held != nil && (held.SignedStatement == *statement || held.isVerified && held.Statement == statement.Statement) {
 		held.isVerified = held.isVerified || isVerified
-		c.checkProposal(round, held)
 		return
 	}
 	arrived := &heldStatement{SignedStatement: *statement, source: sender.id, isVerified: isVerified}
@@ -154,22 +158,7 @@ func (c *Core) addStatement(round *round, sender *peer, statement *certificate.S
 		return // or a Byzantine member could fill the slots of other members with invalid signatures
 	}
 	*slot = arrived
-	c.checkProposal(round, arrived)
 	c.checkQuorum(round, arrived)
-}
-
-// checkProposal records held as the round's proposal if it is one.
-func (c *Core) checkProposal(round *round, held *heldStatement) {
-	if round.proposal == nil && held.isVerified && held.Kind == certificate.KindPrepare &&
-		held.Epoch == c.epoch.number && held.Signer == c.epoch.getLeader(held.View) {
-		round.proposal = &held.SignedStatement
-		now := c.getNow()
-		c.evidence.ObserveProposal(now, round.proposal)
-		if held.View == c.view.number {
-			c.view.highestProposal = max(c.view.highestProposal, held.Height)
-			c.evidence.ObserveEffect(now, round.proposal)
-		}
-	}
 }
 
 // verifyHeld verifies a statement once, and penalizes the sender of an invalid one.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -23,7 +22,6 @@ type peerReader struct {
 
 func (r *peerReader) Now() time.Duration           { return time.Since(r.member.startedAt) }
 func (r *peerReader) Sleep(duration time.Duration) { r.member.sleep(duration) }
-func (r *peerReader) IsQueueOpen() bool            { return r.member.isQueueOpen.Load() }
 func (r *peerReader) IsPenalized() bool            { return r.isPenalized.Load() }
 func (r *peerReader) ClearPenalty()                { r.isPenalized.Store(false) }
 
@@ -34,7 +32,7 @@ func (r *peerReader) ReportFlood() {
 // Receive implements transport.Handler.
 func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	reader := &m.readers[from]
-	message, err := mempool.DecodeMessage(frame)
+	message, err := wire.Decode(frame)
 	if err != nil {
 		m.metrics.malformedFrames.Inc()
 		m.logger.Warn("refused a malformed frame", "peer", from, "error", err)
@@ -53,10 +51,6 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 	if cosignature, isCosignature := message.(*wire.Cosignature); isCosignature {
 		m.checkpoints.Receive(from, cosignature.SignedStatement)
 	}
-	action := replica.ChooseFrameAction(&m.readers[from], message, size)
-	if action == replica.DiscardFrame {
-		return
-	}
 	var deliverReply event
 	if reply, isReply := message.(*wire.RecoveryReply); isReply {
 		deliverReply = m.newRecoveryEvent(from, reply)
@@ -71,7 +65,7 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 			m.readers[from].isPenalized.Store(true)
 		}
 	}
-	if action == replica.PostFrame {
+	if replica.ChooseFrameAction(size) == replica.PostFrame {
 		m.runEvent(receive)
 		return
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // loadInheritedParts lets this member lead a successor council that has yet to load its inherited
-// state. Without the parts it still votes and catches up, since each block carries its own.
+// state. Without the parts it still votes and catches up, since each cut carries its own.
 func (m *member) loadInheritedParts() error {
 	if !m.ledger.Machine.Directory().IsLoading() {
 		return nil

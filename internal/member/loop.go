@@ -161,7 +161,6 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 	if batch != nil {
 		l.batches <- batch
 	}
-	m.isQueueOpen.Store(r.IsQueueOpen())
 	if m.isBulkSyncRequested {
 		m.isBulkSyncRequested = false
 		m.group.Go(m.runBulkSync)

@@ -2,19 +2,15 @@ package member
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func classifyMessage(message wire.Message) transport.Class {
-	switch message := message.(type) {
+	switch message.(type) {
 	case *wire.Blocks:
 		return transport.Blocks
-	case *mempool.Forward:
-		if message.Mode == wire.ForwardTimed || message.Mode == wire.ForwardTimedBroadcast {
-			return transport.Blocks // ahead of a backlog of requests, since the leader is being timed
-		}
+	case *wire.Forward, *wire.Batch:
 		return transport.Requests
 	}
 	return transport.Consensus

@@ -6,7 +6,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
-	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -26,12 +26,12 @@ type sealRequest struct {
 }
 
 func (m *member) startWorkers() {
-	m.proposedBlocks = make(chan *certificate.Block, consensus.MaxPreverifyCount)
-	m.inputJobs = make(chan *mempool.Job, mempool.MaxJobCount)
+	m.fetchedBlocks = make(chan *certificate.Block, consensus.MaxPreverifyCount)
+	m.inputJobs = make(chan *ordering.Job, ordering.MaxJobCount)
 	m.sealRequests = make(chan sealRequest, certificate.MaxMemberCount)
-	startWorker(m, m.proposedBlocks, m.preverifyBlock)
+	startWorker(m, m.fetchedBlocks, m.preverifyBlock)
 	for range inputWorkerCount {
-		startWorker(m, m.inputJobs, m.authenticateInputs)
+		startWorker(m, m.inputJobs, m.runJob)
 	}
 	startWorker(m, m.sealRequests, m.sendSeal)
 }
@@ -64,13 +64,13 @@ func (m *member) preverifyBlock(block *certificate.Block) {
 	startedAt := time.Now()
 	body := m.ledger.Machine.Preverify(block.Entries)
 	duration := time.Since(startedAt)
-	m.reportResult(duration, func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body, duration) })
+	m.reportResult(duration, func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body) })
 }
 
-func (m *member) authenticateInputs(job *mempool.Job) {
+func (m *member) runJob(job *ordering.Job) {
 	startedAt := time.Now()
-	errs := job.Run(m.ledger.Machine)
-	m.reportResult(time.Since(startedAt), func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
+	job.Run(m.ledger.Machine)
+	m.reportResult(time.Since(startedAt), func(r *replica.Replica, now clock.Reading) { r.FinishJob(now, job) })
 }
 
 func (m *member) sendSeal(request sealRequest) {

@@ -59,7 +59,7 @@ func TestComplaintSkipsUnusableLeaders(t *testing.T) {
 			h := startSettled(t)
 			spoil(h)
 			h.runFor(time.Second)
-			h.observed.TimerWait = time.Hour
+			h.observed.Wait, h.observed.WaitCause = time.Hour, "a timer ran out"
 			h.requireComplaint(0, 2)
 		})
 	}
@@ -70,7 +70,7 @@ func TestMemberWithoutAQuorumSkipsNoLeader(t *testing.T) {
 	for id := range certificate.MemberID(4) {
 		h.peers.GetPeer(id).IsConnected = false
 	}
-	h.hasInvalidProposal = true // no timer runs without a quorum
+	h.observed.Fault = "an invalid cut" // no timer runs without a quorum
 	h.requireComplaint(0, 1)
 }
 

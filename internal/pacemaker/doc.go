@@ -7,7 +7,7 @@
 //  1. Byzantine members cannot move a timeout outside the range that honest members' delays give.
 //  2. An honest member complains about no correct leader, because f Byzantine members
 //     need only one honest complaint to replace it.
-//  3. A seal restarts no timer of a leader that stays, and brings back no leader that was replaced.
+//  3. A seal brings back no leader that was replaced.
 //  4. Timeouts grow only after f + 1 failed views in a row.
 //  5. No member asks to skip a view whose leader is honest and votes, except in a handover.
 //

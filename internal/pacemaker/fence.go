@@ -31,7 +31,7 @@ func (p *Pacemaker) isStalled(watch Watch, observed Observation) bool {
 	if since == 0 && p.core.GetFence() != 0 && p.committedAt <= p.votingSince {
 		since = p.votingSince
 	}
-	return since != 0 && watch.Until-max(since, p.committedAt) > p.timeouts.Late+p.timeouts.Extension+observed.CheckTime
+	return since != 0 && watch.Until-max(since, p.committedAt) > p.timeouts.Late+p.timeouts.Extension+observed.BuildTime
 }
 
 func (p *Pacemaker) isFencedInView(heartbeat *wire.Heartbeat) bool {

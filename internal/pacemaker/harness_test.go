@@ -30,10 +30,10 @@ type harness struct {
 	accused     []certificate.MemberID
 	observed    Observation
 	watch       Watch
-	// timedAt is the start of the timer that Observation.TimerWait follows, or 0.
+	// timedAt is the start of the timer that Observation.Wait follows, or 0.
 	timedAt time.Duration
 
-	isCommitting, isSyncing, lacksRollbackCheck, hasUntimelyProposal, hasInvalidProposal bool
+	isCommitting, isSyncing, lacksRollbackCheck, hasUntimelyBlock bool
 }
 
 func (h *harness) Membership() *certificate.Membership    { return h.membership }
@@ -46,8 +46,7 @@ func (h *harness) GetFence() uint64                       { return 0 }
 func (h *harness) IsVoting() bool                         { return !h.isSyncing }
 func (h *harness) CanChangeView() bool                    { return !h.lacksRollbackCheck }
 func (h *harness) HasViewCommitted() bool                 { return h.isCommitting }
-func (h *harness) HasUntimelyProposal() bool              { return h.hasUntimelyProposal }
-func (h *harness) HasInvalidProposal() bool               { return h.hasInvalidProposal }
+func (h *harness) HasUntimelyBlock() bool                 { return h.hasUntimelyBlock }
 func (h *harness) IsAccused(id certificate.MemberID) bool { return slices.Contains(h.accused, id) }
 
 // EnterView moves the member and its peers.
@@ -55,7 +54,6 @@ func (h *harness) EnterView(number uint64) {
 	h.setView(number)
 	h.peers.UpdateMeasurements()
 	h.ObserveView(ViewChanged)
-	h.observed.HasInheritedTimers = true
 }
 
 func (h *harness) setView(number uint64) {
@@ -105,14 +103,14 @@ func (h *harness) runTick() {
 		h.peers.ReceiveHeartbeat(sender, heartbeat)
 	}
 	if h.isCommitting {
-		h.ObserveProposal(true)
+		h.observed.CutArrivedAt = h.now
 		h.ObserveCommit(h.now)
-	}
-	if h.timedAt != 0 {
-		h.observed.TimerWait = h.now - h.timedAt
 	}
 	h.peers.Tick()
 	h.watch = h.Tick()
+	if h.timedAt != 0 {
+		h.observed.Wait, h.observed.WaitCause = h.watch.Until-max(h.timedAt, h.watch.Since), "a timer ran out"
+	}
 	h.CheckLeader(h.watch, h.observed)
 	h.FollowComplaints()
 }

@@ -2,7 +2,6 @@ package pacemaker
 
 import (
 	"log/slog"
-	"math"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -25,8 +24,7 @@ type Core interface {
 	GetFence() uint64
 	CanChangeView() bool
 	HasViewCommitted() bool
-	HasUntimelyProposal() bool
-	HasInvalidProposal() bool
+	HasUntimelyBlock() bool
 	IsAccused(id certificate.MemberID) bool
 
 	EnterView(number uint64)
@@ -62,8 +60,6 @@ type Pacemaker struct {
 	failedViewCount int
 	// absences has the peers that were absent when one of those views failed.
 	absences map[certificate.MemberID]*absence
-	// usedExtension is for how long consecutive leaders kept a timed input beyond Timeouts.Late.
-	usedExtension time.Duration
 
 	// ownTarget is the view that this member asks for on its own grounds, and
 	// target the one that it announces, including echoes. 0 means no complaint.
@@ -74,25 +70,11 @@ type Pacemaker struct {
 // tenure is the record of one leader. It outlasts the seals that the leader proposes.
 type tenure struct {
 	leader certificate.MemberID
-	// startedAt is when this member saw the leader take over. isObserved is false if it led before that.
-	startedAt  time.Duration
-	isObserved bool
-	// provenAt is when the leader last lowered the backoff, or startedAt.
-	provenAt time.Duration
-	// extendedAt is the arrival of its last new block.
-	extendedAt                time.Duration
-	hasProposed, hasCommitted bool
-	// isProven reports that the leader has lasted for peers.ProvenPeriod or is not isObserved, and isHandingOver that only a handover is asked for.
+	// provenAt is when the leader last lowered the backoff, or took over.
+	provenAt     time.Duration
+	hasCommitted bool
+	// isProven reports that the leader has lasted for peers.ProvenPeriod or led before this member voted, and isHandingOver that only a handover is asked for.
 	isProven, isHandingOver bool
-	// inheritedHeight was committed when the leader took over. laggedUntil is Timeouts.Overdue after a peer last lacked it.
-	inheritedHeight uint64
-	laggedUntil     time.Duration
-	// overdueTotal adds up the time for which timed inputs were overdue.
-	overdueTotal time.Duration
-	// claimedTotal adds up the time for which only the leader's own report extended the deadline of a late one.
-	claimedTotal time.Duration
-	// lateness is by how much the oldest timer has now passed Timeouts.Late.
-	lateness time.Duration
 	// peakLate is the highest Timeouts.BaseLate since the oldest timer started, and peakLateAt its last time.
 	peakLate, peakLateAt time.Duration
 	// If isReplaced, this member had gone on to successor before the leader's seal was committed, at sealedAt.
@@ -119,14 +101,6 @@ func (p *Pacemaker) Target() uint64 { return p.target }
 // CommittedAt returns the time of the last commit, or 0.
 func (p *Pacemaker) CommittedAt() time.Duration { return p.committedAt }
 
-// LeaderTenure returns for how long the leader has led, which is unbounded if this member did not see it start.
-func (p *Pacemaker) LeaderTenure() time.Duration {
-	if !p.tenure.isObserved {
-		return math.MaxInt64
-	}
-	return p.now - p.tenure.startedAt
-}
-
 // HasLeaderCommitted reports that the leader has committed a block of its own, in this epoch or before its seal.
 func (p *Pacemaker) HasLeaderCommitted() bool { return p.tenure.hasCommitted }
 
@@ -143,22 +117,18 @@ const (
 	LogResumed
 )
 
-// ObserveView starts the timers of a new view, and reports whether its leader has a new tenure.
+// ObserveView starts the timers of a new view.
 // The caller first updates the tracker's measurements, since the membership may have changed.
-func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
+func (p *Pacemaker) ObserveView(cause ViewCause) {
 	previous, leader := p.tenure, p.core.Leader()
 	p.ownTarget, p.target, p.hasNewComplaints = 0, 0, true
 	if cause == ViewChanged && !previous.isHandingOver {
 		p.recordAbsences()
 		p.failedViewCount++
-		p.usedExtension += previous.lateness
 		p.recordFailure(previous.leader)
 	}
-	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
-		p.tenure = tenure{
-			leader: leader, startedAt: p.now, provenAt: p.now, inheritedHeight: p.core.Tip().Height,
-			isObserved: p.votingSince != 0, isProven: p.votingSince == 0,
-		}
+	if cause != SealCommitted || leader != previous.leader {
+		p.tenure = tenure{leader: leader, provenAt: p.now, isProven: p.votingSince == 0}
 		// The proposer of the seal leads the new epoch, unless it has left the membership.
 		if cause == SealCommitted && leader == p.core.Tip().Proposer {
 			if leader == p.previousTenure.leader {
@@ -173,15 +143,6 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 		p.previousTenure = previous
 	}
 	p.updateTimeouts()
-	return isNewTenure
-}
-
-// ObserveProposal reports a proposal of the current view, whose block isNew unless the member already held it.
-func (p *Pacemaker) ObserveProposal(isNew bool) {
-	p.tenure.hasProposed = true
-	if isNew {
-		p.tenure.extendedAt = p.now
-	}
 }
 
 // ObserveCommit reports a commit whose last block arrived at arrivedAt.
@@ -198,10 +159,6 @@ type Watch struct {
 	Until time.Duration
 	// IsQuorumHeard is false in a partition or a congested network, or with too many observers, when no leader could commit.
 	IsQuorumHeard bool
-	// HasLaggingVoter reports that a new leader may need the vote of a peer that still lacks its predecessor's blocks.
-	HasLaggingVoter bool
-
-	elapsed time.Duration
 }
 
 // Tick updates the timeouts, after peers.Tracker.Tick. The caller then passes the result to CheckLeader.
@@ -210,35 +167,22 @@ func (p *Pacemaker) Tick() Watch {
 	heardCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool {
 		return p.peers.GetSilence(peer) <= p.timeouts.Silence*3/4 && peer.Heartbeat.State != wire.StateObserver
 	})
-	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize(), elapsed: p.now - p.tickedAt}
+	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize()}
+	elapsed := p.now - p.tickedAt
 	p.tickedAt = p.now
 	if p.votingSince == 0 && p.core.IsVoting() {
 		p.votingSince = p.now
 	}
 	// A long gap between two ticks shows that this process did not run, so that the silence it saw was its own.
-	if watch.elapsed > 2*peers.HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
-		p.watchingSince, watch.elapsed = p.now, 0
+	if elapsed > 2*peers.HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
+		p.watchingSince = p.now
 	}
 	p.updateCatchUp()
 	p.lowerBackoff()
 	p.discountAbsences()
 	p.updateSites()
-	watch.HasLaggingVoter = p.hasLaggingVoter()
 	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
 	return watch
-}
-
-// hasLaggingVoter holds until the leader has had the time for a block since such a peer caught up.
-func (p *Pacemaker) hasLaggingVoter() bool {
-	isLagging := func(peer *peers.Peer) bool {
-		heartbeat := &peer.Heartbeat
-		lacksBase := heartbeat.State == wire.StateVoting && heartbeat.View == p.core.View() && heartbeat.HasBase && heartbeat.PreparedHeight == 0
-		return heartbeat.CommittedHeight < p.tenure.inheritedHeight || lacksBase && !p.tenure.hasCommitted && peer.HeardAt > p.tenure.startedAt+p.timeouts.Delay
-	}
-	if !p.tenure.isProven && p.now > p.tenure.startedAt+p.timeouts.Rebroadcast && p.peers.CountLivePeers(isLagging) > 0 {
-		p.tenure.laggedUntil = p.now + p.timeouts.Overdue
-	}
-	return p.now < p.tenure.laggedUntil
 }
 
 // updateCatchUp samples the peers' height again only once the member has reached the last
@@ -270,7 +214,7 @@ func (p *Pacemaker) getBackoffShift() int {
 
 // lowerBackoff undoes one doubling under a leader that lasts. If it was needed, one failed view brings it back.
 func (p *Pacemaker) lowerBackoff() {
-	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(peers.ProvenPeriod, p.timeouts.Late+2*p.timeouts.MaxDeadlineExtension) {
+	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(peers.ProvenPeriod, 5*p.timeouts.Late) {
 		p.tenure.provenAt, p.tenure.isProven = p.now, true
 		clear(p.absences)
 		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
@@ -278,7 +222,7 @@ func (p *Pacemaker) lowerBackoff() {
 }
 
 // isViewBlocked reports that a longer timeout would not help the view: this member cannot
-// vote for its next proposal, or the live members that neither observe, complain nor have left are
+// vote for its next block, or the live members that neither observe, complain nor have left are
 // fewer than a quorum. The wait after start-up and the backoff then do not apply, but the base timeouts do.
 func (p *Pacemaker) isViewBlocked() bool {
 	// A late heartbeat is a sign of the slow network for which the backoff exists.
@@ -291,5 +235,5 @@ func (p *Pacemaker) isViewBlocked() bool {
 			remainingCount++
 		}
 	}
-	return p.core.HasUntimelyProposal() || remainingCount < p.core.Membership().QuorumSize()
+	return p.core.HasUntimelyBlock() || remainingCount < p.core.Membership().QuorumSize()
 }

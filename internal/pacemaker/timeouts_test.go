@@ -12,16 +12,15 @@ import (
 func TestByzantinePeersCannotMoveTheTimeouts(t *testing.T) {
 	for name, falsify := range map[string]func(*fakepeers.Peer){
 		"slow": func(peer *fakepeers.Peer) {
-			peer.RoundTrip, peer.ProcessingDelay, peer.WriteDelay, peer.UnitDelay = time.Second, time.Hour, time.Hour, time.Hour
+			peer.RoundTrip, peer.ProcessingDelay, peer.WriteDelay = time.Second, time.Hour, time.Hour
 		},
 		"fast": func(peer *fakepeers.Peer) {
-			peer.RoundTrip, peer.ProcessingDelay, peer.WriteDelay, peer.UnitDelay = 0, -time.Hour, -time.Hour, 0
+			peer.RoundTrip, peer.ProcessingDelay, peer.WriteDelay = 0, -time.Hour, -time.Hour
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
-			h.peers.ObserveVerification(1000, 100*time.Millisecond, 0)
-			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.RoundTrip, peer.UnitDelay = 60*time.Millisecond, 100*time.Microsecond })
+			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.RoundTrip = 60 * time.Millisecond })
 			h.runFor(time.Second)
 			expected := *h.Timeouts()
 			h.fakePeers.Edit(2, falsify)
@@ -56,7 +55,7 @@ func TestCostlyBlocksExtendDeadlinesButNotTheDelay(t *testing.T) {
 		"at the peers": func(h *harness) {
 			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 150 * time.Millisecond })
 		},
-		"at the member": func(h *harness) { h.peers.ObserveVerification(0, 0, 120*time.Millisecond) },
+		"at the member": func(h *harness) { h.peers.ObserveVerification(120 * time.Millisecond) },
 		"in a stalled write": func(h *harness) {
 			h.peers.ObserveWriteStart()
 			h.runFor(110 * time.Millisecond)
@@ -68,27 +67,9 @@ func TestCostlyBlocksExtendDeadlinesButNotTheDelay(t *testing.T) {
 			slowDown(h)
 			h.runTick()
 			require.Equal(t, "Delay", h.Timeouts().Delay, peers.MinDelay)
-			require.Equal(t, "Extension", h.Timeouts().Extension, 390*time.Millisecond)
+			require.Equal(t, "Extension", h.Timeouts().Extension, minLateTimeout)
 		})
 	}
-}
-
-func TestServiceRateStaysUnderTheCapacity(t *testing.T) {
-	for unitDelay, expected := range map[time.Duration]int{time.Microsecond: fullServiceRate, time.Second / 3000: 100, time.Hour: 3} {
-		h := startSettled(t)
-		h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.UnitDelay = unitDelay })
-		h.runTick()
-		require.Equal(t, "MinServiceRate", h.Timeouts().MinServiceRate, expected)
-	}
-}
-
-// An honest member to which two Byzantine ones report a high capacity demands the rate of the three fastest.
-func TestLeaderServesTheHighestRateThatAMemberDemands(t *testing.T) {
-	h := startSettled(t)
-	h.fakePeers.Edit(4, func(peer *fakepeers.Peer) { peer.UnitDelay = time.Second / 3000 })
-	h.runTick()
-	require.Equal(t, "MinServiceRate", h.Timeouts().MinServiceRate, 100)
-	require.Equal(t, "MaxServiceRate", h.Timeouts().MaxServiceRate, fullServiceRate)
 }
 
 func TestTimeoutsDoubleAfterMoreThanFaultLimitFailedViews(t *testing.T) {
@@ -122,7 +103,7 @@ func TestBlockedViewHasNoBackoff(t *testing.T) {
 		change   func(*harness)
 		expected time.Duration
 	}{
-		"untimely proposal": {func(h *harness) { h.hasUntimelyProposal = true }, minLateTimeout},
+		"untimely block": {func(h *harness) { h.hasUntimelyBlock = true }, minLateTimeout},
 		"complaints and a lost peer": {func(h *harness) {
 			h.fakePeers.Edit(2, func(peer *fakepeers.Peer) { peer.TargetView = h.view + 1 })
 			h.fakePeers[0].IsSilent = true
@@ -142,14 +123,6 @@ func TestBlockedViewHasNoBackoff(t *testing.T) {
 			require.Equal(t, "Late", h.Timeouts().Late, test.expected)
 		})
 	}
-}
-
-func TestBusyHostsAreOwedLess(t *testing.T) {
-	h := startSettled(t)
-	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 190 * time.Millisecond })
-	h.runTick()
-	require.Equal(t, "MinServiceRate at three times the usual T", h.Timeouts().MinServiceRate, fullServiceRate/3)
-	require.Equal(t, "UsualLate", h.Timeouts().UsualLate, minLateTimeout)
 }
 
 func TestLeaderSilenceDoublesWithTheBackoff(t *testing.T) {

@@ -26,7 +26,7 @@ func (t *Tracker) HasCPUShortage() bool {
 // disks to show that, so Byzantine members cannot make a leader resign.
 func (t *Tracker) updateAvailability() {
 	membership := t.core.Membership()
-	_, writeDelay, _ := t.processing.report(t.now)
+	_, writeDelay := t.processing.report(t.now)
 	margin := slowMargin / 2
 	if t.availability == wire.AvailabilitySlow {
 		margin /= 2 // or a few lucky writes of a slow disk would bring the leader back

@@ -24,8 +24,6 @@ const (
 	MaxDelay = time.Second
 	// localRoundTrip is the round trip below which members count as one site.
 	localRoundTrip = 3 * time.Millisecond
-	// maxCapacity bounds the measured capacity.
-	maxCapacity = 36_000
 )
 
 // Measurements follow the delays of the slowest member of the fastest quorum. Byzantine
@@ -41,6 +39,8 @@ type Measurements struct {
 	PeakDelay time.Duration
 	// OwnPeakDelay is this member's longest recent time to verify a block and release a vote.
 	OwnPeakDelay time.Duration
+	// BlockCost is the cost of the costliest block that this member has handled recently.
+	BlockCost int
 	// IsSingleSite reports that a quorum is within localRoundTrip, whatever the sites are called.
 	IsSingleSite bool
 
@@ -48,9 +48,6 @@ type Measurements struct {
 	Reply time.Duration
 	// Silence is how long a live peer may send no heartbeat.
 	Silence time.Duration
-
-	// Capacity is the cost per second that a quorum can verify, and PeakCapacity that of the fastest f + 1 members.
-	Capacity, PeakCapacity int
 }
 
 // Measurements returns the values as of the last UpdateMeasurements.
@@ -69,10 +66,6 @@ func findRanked[T cmp.Ordered](values []T, rank int, fallback T) T {
 // block can cause the rest on any machine: its metered time at a voter, and its execution at both ends of a round trip.
 func discountPeak(peak time.Duration, blockCost int) time.Duration {
 	return (peak - 2*state.UnitDuration*time.Duration(blockCost)) * 3 / 4
-}
-
-func computeCapacity(unitDelay time.Duration) int {
-	return int(time.Second / min(max(unitDelay, time.Second/maxCapacity), TickInterval))
 }
 
 // hasVotedRecently outlasts a short catch-up, which a leader can cause by withholding its blocks.
@@ -95,10 +88,10 @@ func (t *Tracker) hasVotingQuorum() bool {
 // vote is in no QC, however fast it is, so it counts only while a quorum needs it, as at start-up.
 func (t *Tracker) UpdateMeasurements() {
 	membership, previous := t.core.Membership(), &t.measured
-	peak, write, unit := t.processing.report(t.now)
-	var buffers [4][64]time.Duration
-	delays, peakDelays, unitDelays := append(buffers[0][:0], min(2*write, MaxDelay)), append(buffers[1][:0], peak), append(buffers[2][:0], unit)
-	usualDelays := append(buffers[3][:0], delays...)
+	peak, write := t.processing.report(t.now)
+	var buffers [3][64]time.Duration
+	delays, peakDelays := append(buffers[0][:0], min(2*write, MaxDelay)), append(buffers[1][:0], peak)
+	usualDelays := append(buffers[2][:0], delays...)
 	localCount, blockCost, hasVotingQuorum := 1, t.processing.getBlockCost(), t.hasVotingQuorum()
 	for _, member := range membership.Members() {
 		peer := t.GetPeer(member.ID)
@@ -114,7 +107,6 @@ func (t *Tracker) UpdateMeasurements() {
 		usualDelays = append(usualDelays, usual)
 		delays = append(delays, max(usual, discountPeak(peerPeak, max(blockCost, int(peer.Heartbeat.BlockCost)))))
 		peakDelays = append(peakDelays, peerPeak)
-		unitDelays = append(unitDelays, peer.Heartbeat.UnitDelay)
 		if peer.minRoundTrip < localRoundTrip {
 			localCount++
 		}
@@ -124,10 +116,8 @@ func (t *Tracker) UpdateMeasurements() {
 	peakDelay := findRanked(peakDelays, quorumSize, previous.PeakDelay)
 	t.measured = Measurements{
 		Delay: delay, UsualDelay: findRanked(usualDelays, quorumSize, delay), PeakDelay: peakDelay, OwnPeakDelay: peak,
-		IsSingleSite: localCount >= quorumSize,
-		Reply:        2*TickInterval + 3*peakDelay/2,
-		Silence:      2*HeartbeatInterval + 2*peakDelay,
-		Capacity:     computeCapacity(findRanked(unitDelays, quorumSize, unit)),
-		PeakCapacity: computeCapacity(findRanked(unitDelays, membership.FaultLimit()+1, unit)),
+		BlockCost: blockCost, IsSingleSite: localCount >= quorumSize,
+		Reply:   2*TickInterval + 3*peakDelay/2,
+		Silence: 2*HeartbeatInterval + 2*peakDelay,
 	}
 }

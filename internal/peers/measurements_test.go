@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -29,27 +28,13 @@ func TestDelayIgnoresLostPeers(t *testing.T) {
 func TestDelayIgnoresPeersThatDoNotVote(t *testing.T) {
 	for _, memberState := range []wire.MemberState{wire.StateObserver, wire.StateSyncing} {
 		h := startHarness(t)
-		h.fakePeers.Edit(2, func(peer *fakepeers.Peer) { peer.RoundTrip, peer.UnitDelay = 100*time.Millisecond, time.Millisecond })
+		h.fakePeers.Edit(2, func(peer *fakepeers.Peer) { peer.RoundTrip = 100 * time.Millisecond })
 		h.fakePeers[1].State, h.fakePeers[2].State = memberState, memberState
 		h.runFor(time.Second)
 		require.Equal(t, "Delay during a short catch-up", h.Measurements().Delay, MinDelay)
 		h.runFor(2 * time.Second)
 		require.Equal(t, "Delay", h.Measurements().Delay, 100*time.Millisecond)
-		require.Equal(t, "Capacity", h.Measurements().Capacity, 1000)
 	}
-}
-
-func TestUnitDelayIsCappedAndExpires(t *testing.T) {
-	h := startHarness(t)
-	h.ObserveVerification(8, 40*time.Second, 40*time.Second)
-	require.Equal(t, "unitDelay after a pause", h.processing.unitDelay, 4*state.UnitDuration)
-	for range 100 {
-		h.ObserveVerification(500, 500*time.Millisecond, 0)
-		h.runFor(500 * time.Millisecond)
-	}
-	require.Equal(t, "unitDelay of a slow machine", h.processing.unitDelay.Round(time.Microsecond), time.Millisecond)
-	h.runFor(10 * time.Second)
-	require.Equal(t, "unitDelay without samples", h.processing.unitDelay, state.UnitDuration)
 }
 
 // An echo from before a restart of this member can be later than its clock.
@@ -66,7 +51,7 @@ func TestUnexplainedSlownessRaisesTheDelayForASecond(t *testing.T) {
 		"at the peers": func(h *harness) {
 			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 190 * time.Millisecond })
 		},
-		"at the member": func(h *harness) { h.ObserveVerification(0, 0, 200*time.Millisecond) },
+		"at the member": func(h *harness) { h.ObserveVerification(200 * time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)

@@ -67,7 +67,7 @@ func (t *Tracker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
 // FillHeartbeat sets the fields of a heartbeat that are about timing.
 func (t *Tracker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
 	heartbeat.Availability, heartbeat.SentAt = t.availability, t.now
-	heartbeat.ProcessingDelay, heartbeat.WriteDelay, heartbeat.UnitDelay = t.processing.report(t.now)
+	heartbeat.ProcessingDelay, heartbeat.WriteDelay = t.processing.report(t.now)
 	heartbeat.BlockCost = uint32(t.processing.getBlockCost())
 	if t.IsLive(recipient) {
 		heartbeat.Echo = max(0, recipient.Heartbeat.SentAt+t.now-recipient.HeardAt)
@@ -146,10 +146,4 @@ func (t *Tracker) Penalize(id certificate.MemberID, cause string) {
 		t.Distrust(id)
 		t.logger.Warn("ignoring a peer that sent an invalid message", "peer", id, "cause", cause)
 	}
-}
-
-// WasPenalizedRecently reports that a peer's last penalty has not been over for ProvenPeriod.
-func (t *Tracker) WasPenalizedRecently(id certificate.MemberID) bool {
-	ignoredUntil := t.GetPeer(id).ignoredUntil
-	return ignoredUntil != 0 && t.now < ignoredUntil+ProvenPeriod
 }

@@ -1,18 +1,9 @@
 package peers
 
-import (
-	"time"
-
-	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/state"
-)
+import "time"
 
 // processingPeriod is how long one slow vote keeps raising the peak delay.
 const processingPeriod = 500 * time.Millisecond
-
-// maxUnitSampleRatio caps one sample of unitDelay, which includes any pause of the process, at
-// this multiple of the present value or of state.UnitDuration.
-const maxUnitSampleRatio = 4
 
 // processing measures how long this member takes for its part of a vote. It excludes every
 // wait for a message, since a leader controls those.
@@ -27,10 +18,7 @@ type processing struct {
 	blockCosts  [2]int
 	periodStart time.Duration
 
-	writeDelay, unitDelay time.Duration
-	// unitCount is the cost that unitDelay averages over.
-	unitCount     int
-	unitSampledAt time.Duration
+	writeDelay time.Duration
 }
 
 // expireSamples runs on a timer. If only votes ended a period, a mute leader would
@@ -38,15 +26,6 @@ type processing struct {
 func (p *processing) expireSamples(now time.Duration) {
 	if now > p.periodStart+processingPeriod {
 		p.maxDelays, p.blockCosts, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, [2]int{0, p.blockCosts[0]}, now
-		p.decayUnitDelay(now)
-	}
-}
-
-// decayUnitDelay halves a stale value above state.UnitDuration, and its weight. Only large blocks
-// give samples, and a high value makes the leader's blocks small, so no sample might ever correct it.
-func (p *processing) decayUnitDelay(now time.Duration) {
-	if p.unitDelay > state.UnitDuration && now-p.unitSampledAt > ProvenPeriod {
-		p.unitDelay, p.unitCount = max(p.unitDelay/2, state.UnitDuration), p.unitCount/2
 	}
 }
 
@@ -58,26 +37,18 @@ func (t *Tracker) ObserveBlock(cost int) {
 }
 
 // report returns the values of a heartbeat.
-func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay time.Duration) {
+func (p *processing) report(now time.Duration) (peakDelay, writeDelay time.Duration) {
 	peakDelay = max(p.maxDelays[0], p.maxDelays[1])
 	if p.writingSince != 0 {
 		peakDelay = max(peakDelay, now-p.writingSince)
 	}
-	return min(peakDelay, MaxDelay), min(p.writeDelay, peakDelay, MaxDelay), p.unitDelay
+	return min(peakDelay, MaxDelay), min(p.writeDelay, peakDelay, MaxDelay)
 }
 
-// ObserveVerification reports that the verifier worked for duration on a block of the given
-// cost, which is 0 if unknown, and that the result came delay after it was requested.
-func (t *Tracker) ObserveVerification(cost int, duration, delay time.Duration) {
+// ObserveVerification reports that the result of a verification came delay after it was requested.
+func (t *Tracker) ObserveVerification(delay time.Duration) {
 	t.processing.verifyDelay = max(t.processing.verifyDelay, delay)
 	t.processing.maxDelays[0] = max(t.processing.maxDelays[0], delay)
-	if cost == 0 {
-		return
-	}
-	measured := &t.processing
-	duration = min(duration, maxUnitSampleRatio*max(measured.unitDelay, state.UnitDuration)*time.Duration(cost))
-	measured.unitCount, measured.unitSampledAt = min(measured.unitCount+cost, consensus.MaxCostInFlight), t.now
-	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(measured.unitCount)
 }
 
 // ObserveWriteStart reports that a WAL batch is in flight.

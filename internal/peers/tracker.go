@@ -1,5 +1,5 @@
 // Package peers records what heartbeats show about the other members: their liveness, round trips, penalties
-// and idleness. From those, and from this member's own processing, it measures a quorum's delays and capacity,
+// and idleness. From those, and from this member's own processing, it measures a quorum's delays,
 // and this member's availability as a leader. It judges no leader. It is deterministic, and its times are monotonic.
 //
 // Invariant, while a quorum of honest members is connected: Byzantine members cannot

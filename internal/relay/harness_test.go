@@ -27,7 +27,6 @@ type harness struct {
 	now                    time.Duration
 	roundTrip              time.Duration
 	heartbeats             [memberCount]wire.Heartbeat
-	hasVoted               [memberCount]bool
 	leader                 certificate.MemberID
 	isSyncing, isLeaderNew bool
 	sent                   []string
@@ -39,13 +38,8 @@ func (h *harness) Leader() certificate.MemberID                   { return h.lea
 func (h *harness) IsVoting() bool                                 { return !h.isSyncing }
 func (h *harness) HasViewCommitted() bool                         { return true }
 func (h *harness) IsAccused(certificate.MemberID) bool            { return false }
-func (h *harness) IsInView(*certificate.SignedStatement) bool     { return true }
 func (h *harness) IsAwaitingQC(*certificate.SignedStatement) bool { return true }
 func (h *harness) ClaimVote(*certificate.SignedStatement) bool    { return true }
-
-func (h *harness) HasPrepared(id certificate.MemberID, _ *certificate.Statement) bool {
-	return h.hasVoted[id]
-}
 
 func (h *harness) MakeBundle(*certificate.Statement, []certificate.MemberID) *wire.Bundle {
 	return new(wire.Bundle)
@@ -115,11 +109,4 @@ func makeVotes(signer certificate.MemberID, kind certificate.StatementKind, heig
 
 func makeQC(kind certificate.StatementKind, height uint64) *certificate.QC {
 	return &certificate.QC{Statement: certificate.Statement{Kind: kind, Height: height}}
-}
-
-func makeProposal(height uint64, size int, relayed ...certificate.MemberID) *wire.Proposal {
-	return &wire.Proposal{
-		Vote: makeVotes(0, certificate.KindPrepare, height).Votes[0], Relayed: relayed,
-		Block: &certificate.Block{Entries: [][]byte{make([]byte, size)}},
-	}
 }

@@ -3,8 +3,6 @@ package relay
 import (
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -15,9 +13,7 @@ type Core interface {
 	Membership() *certificate.Membership
 	Leader() certificate.MemberID
 	IsVoting() bool
-	IsInView(statement *certificate.SignedStatement) bool
 	IsAwaitingQC(vote *certificate.SignedStatement) bool
-	HasPrepared(id certificate.MemberID, proposal *certificate.Statement) bool
 	ClaimVote(vote *certificate.SignedStatement) bool
 	MakeBundle(statement *certificate.Statement, signers []certificate.MemberID) *wire.Bundle
 }
@@ -27,7 +23,7 @@ type Network interface {
 	Multicast(to []certificate.MemberID, message wire.Message)
 }
 
-// Router chooses one member's relay, and the recipients of its proposals, votes and QCs.
+// Router chooses one member's relay, and the recipients of its votes and QCs.
 // It is deterministic, and its times are monotonic.
 type Router struct {
 	self     certificate.MemberID
@@ -38,11 +34,6 @@ type Router struct {
 	// hasLeaderCommitted reports that the leader has committed a block of its own.
 	hasLeaderCommitted func() bool
 
-	// relayed holds the leader's proposals that await their members' votes, oldest first.
-	relayed []relayedProposal
-	// relayedHeight is the highest proposal of this view that the member has forwarded as a relay.
-	relayedHeight uint64
-	relayBudget   *rate.Limiter
 	// users and bundles are the relay's records of this view's votes. The bundles are oldest first.
 	users   []*user
 	bundles []unsentBundle
@@ -54,7 +45,6 @@ type Router struct {
 func New(self certificate.MemberID, core Core, tracker *peers.Tracker, hasLeaderCommitted func() bool, network Network) *Router {
 	return &Router{
 		self: self, core: core, peers: tracker, hasLeaderCommitted: hasLeaderCommitted, network: network,
-		relayBudget: rate.NewLimiter(relayByteRate, relayBurstSize),
 	}
 }
 
@@ -62,16 +52,13 @@ func New(self certificate.MemberID, core Core, tracker *peers.Tracker, hasLeader
 func (r *Router) Route() wire.Route { return r.selector.route }
 
 // IsWaiting reports whether Tick must run again soon, to time a relay.
-func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 || len(r.relayed) > 0 }
+func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 }
 
-// ResetView forgets the proposals and votes of the view that has ended.
+// ResetView forgets the votes of the view that has ended.
 func (r *Router) ResetView() {
 	r.selector.reset()
-	r.relayed, r.relayedHeight, r.users, r.bundles = nil, 0, nil, nil
+	r.users, r.bundles = nil, nil
 }
-
-// DropRelay stops relying on the current relay, or on others' bundles, from the next Tick.
-func (r *Router) DropRelay() { r.selector.isDropRequested = r.selector.isIndirect() }
 
 // Tick times the relays and chooses this member's. The leader and members that do not vote use none,
 // since the leader's pace depends on its QCs and the others have no vote to time one by.
@@ -88,7 +75,6 @@ func (r *Router) Tick(now, directPeriod time.Duration) {
 		}
 	}
 	r.selector.update(now, measured.Reply, directPeriod, candidates, r.core.IsVoting() && !measured.IsSingleSite)
-	r.bypassLateRelays(now - measured.Reply)
 }
 
 func (r *Router) canRelay(peer *peers.Peer) bool {

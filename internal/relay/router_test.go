@@ -58,7 +58,8 @@ func TestRelayIsDroppedOnlyIfAQCIsLate(t *testing.T) {
 func TestMemberWaitsBeforeItTriesAnotherRelayOrTheSame(t *testing.T) {
 	h := startHarness(t, 5)
 	h.heartbeats[3].Route = takeBundles
-	h.router.DropRelay()
+	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 1))
+	h.runFor(h.getMeasurements().Reply)
 	h.runFor(directPeriod)
 	h.requireRoute(wire.Route{})
 	h.runFor(peers.TickInterval)

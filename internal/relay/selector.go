@@ -16,11 +16,10 @@ type awaitedQC struct {
 
 // selector chooses one member's route.
 type selector struct {
-	route           wire.Route
-	isDropRequested bool
-	directUntil     time.Duration
-	awaited         []awaitedQC
-	holdDowns       [certificate.MaxMemberCount]peers.HoldDown
+	route       wire.Route
+	directUntil time.Duration
+	awaited     []awaitedQC
+	holdDowns   [certificate.MaxMemberCount]peers.HoldDown
 	// bundleHoldDown is for all relays together, since a member cannot tell which one withholds votes.
 	bundleHoldDown peers.HoldDown
 }
@@ -45,15 +44,15 @@ func (s *selector) observeQC(qc *certificate.Statement) {
 // reset stops every timer, when the votes can no longer get a QC.
 func (s *selector) reset() { s.awaited = s.awaited[:0] }
 
-// update bans a relay that is to be dropped or whose QC is late, and chooses the first usable candidate.
+// update bans a relay whose QC is late, and chooses the first usable candidate.
 // Without one, the member takes bundles if canTakeBundles and no QC was late recently.
 func (s *selector) update(now, replyTimeout, directPeriod time.Duration, candidates []certificate.MemberID, canTakeBundles bool) {
-	if s.isDropRequested || len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout {
+	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout {
 		if s.bundleHoldDown.RecordFailure(now); s.route.HasRelay {
 			s.holdDowns[s.route.Relay].RecordFailure(now)
 		}
 		// Trying another relay at once could cost another timeout for the same requests.
-		s.directUntil, s.isDropRequested = now+directPeriod, false
+		s.directUntil = now + directPeriod
 	}
 	route := wire.Route{TakesBundles: canTakeBundles && s.bundleHoldDown.IsOver(now)}
 	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return s.holdDowns[id].IsOver(now) })

@@ -22,7 +22,7 @@ const (
 // of blocks that the member holds has no timeout, since bulk catch-up would discard its results.
 func (r *Replica) needsBulkSync() bool {
 	fetcher, committed := &r.fetcher, r.core.Tip().Height
-	if r.core.CertifiedHeight() == committed || r.core.HoldsNextCommit() {
+	if r.core.CertifiedHeight() == committed || r.core.HoldsNextCommit() || r.orderer.IsBuilding(r.core.CertifiedHeight()) {
 		fetcher.blockedSince = 0
 		return false
 	}

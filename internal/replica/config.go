@@ -7,7 +7,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -30,9 +30,8 @@ type Host interface {
 	// StartPreverify asks the host to run state.Machine.Preverify on the block's entries, and then
 	// to call FinishPreverify. At most consensus.MaxPreverifyCount are in flight.
 	StartPreverify(block *certificate.Block)
-	// StartAuthenticate asks the host to run the job, and then
-	// to call FinishAuthenticate. At most mempool.MaxJobCount are in flight.
-	StartAuthenticate(job *mempool.Job)
+	// StartJob asks the host to run the job, and then to call FinishJob. At most ordering.MaxJobCount are in flight.
+	StartJob(job *ordering.Job)
 	// StartLogSync asks the host to make the log store durable, and then to call FinishLogSync with epoch.
 	StartLogSync(epoch uint64)
 	// StartBulkSync asks the host to catch up. The host owns the log store and
@@ -58,13 +57,13 @@ type Stage string
 
 // The stages, as one member sees them.
 const (
-	// StageOrder runs from admission of an input to the proposal that holds it.
+	// StageOrder runs from admission of an input to the building of its block.
 	StageOrder Stage = "order"
 	// StageVote covers verification, execution and fsync before a vote's release.
 	StageVote Stage = "vote"
-	// StagePrepare runs from the arrival of a block to its prepare QC.
+	// StagePrepare runs from the arrival of a cut to its prepare QC.
 	StagePrepare Stage = "prepare"
-	// StageCommit runs from the arrival of a block to its commit.
+	// StageCommit runs from the arrival of a cut to its commit.
 	StageCommit Stage = "commit"
 	// StageRequest runs from admission of an input to its commit.
 	StageRequest Stage = "request"

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -14,20 +13,10 @@ func (r *Replica) handleCoreEvents() {
 		switch event.Kind {
 		case consensus.EventPenalty:
 			r.peers.Penalize(event.Member, event.Cause)
-		case consensus.EventRejectedEntries:
-			if r.router.Route().UsesRelay(event.Member) {
-				r.router.DropRelay()
-			}
-		case consensus.EventProposal:
-			r.pacemaker.ObserveProposal(event.IsNew)
-			r.router.ObserveProposal(r.now, event.Member, event.Proposal, event.IsNew)
 		case consensus.EventQC:
 			r.observeQC(event.QC)
 		case consensus.EventExecution:
-			r.peers.ObserveBlock(mempool.SumCharges(event.Layer.Ordered()))
-			if event.Block.Proposer == r.core.Leader() {
-				r.pool.MarkProposed(event.Layer.Ordered())
-			}
+			r.peers.ObserveBlock(event.Layer.Cost())
 		case consensus.EventCommit:
 			r.observeCommit(event.Commit)
 		case consensus.EventView:
@@ -49,16 +38,12 @@ func (r *Replica) observeQC(qc *certificate.QC) {
 
 func (r *Replica) observeView(cause pacemaker.ViewCause) {
 	isNewEpoch := cause != pacemaker.ViewChanged
-	if isNewEpoch {
-		r.pool.RefuseUnorderable()
-	}
 	r.peers.UpdateMeasurements()
-	isNewTenure := r.pacemaker.ObserveView(cause)
-	if r.updatePoolLimits(); isNewTenure {
-		r.pool.ChangeLeader()
-	}
+	r.pacemaker.ObserveView(cause)
+	r.updateTiming()
+	r.orderer.StartView()
 	r.router.ResetView()
-	r.nextHeartbeatAt, r.isViewCounted = r.now, isNewEpoch
+	r.nextHeartbeatAt, r.viewStartedAt, r.isViewCounted = r.now, r.now, isNewEpoch
 	if !r.core.IsSealStored() && isNewEpoch {
 		r.host.StartLogSync(r.core.Epoch())
 	}
@@ -67,7 +52,6 @@ func (r *Replica) observeView(cause pacemaker.ViewCause) {
 func (r *Replica) observeCommit(commit *consensus.Commit) {
 	for _, arrivedAt := range commit.ArrivalTimes {
 		r.host.ObserveLatency(StageCommit, r.now-arrivedAt)
-		r.proposer.observeCommitLatency(r.now - arrivedAt)
 	}
 	if r.pacemaker.HasLeaderCommitted() && r.isStalled(commit.ArrivalTimes[0]) {
 		r.host.Broadcast(&wire.QC{QC: *commit.QC}) // this member now stops resending a vote that its peers may lack
@@ -77,10 +61,7 @@ func (r *Replica) observeCommit(commit *consensus.Commit) {
 	r.clock.Confirm(r.reading, r.core.Tip().Time)
 	r.trackDiscontinuity(commit)
 	r.pacemaker.ObserveCommit(commit.ArrivalTimes[len(commit.ArrivalTimes)-1])
-	r.pool.MarkCommitted(commit.Ordered)
-	if !r.IsQueueOpen() {
-		r.pool.CloseQueue()
-	}
+	r.orderer.ObserveCommit(commit)
 	if !r.isViewCounted && r.core.HasViewCommitted() {
 		r.installedViewCount, r.isViewCounted = r.installedViewCount+1, true
 	}

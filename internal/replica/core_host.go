@@ -30,26 +30,11 @@ func (h *coreHost) IsBehindPeers() bool {
 	})
 }
 
-func (h *coreHost) MayExtend(costInFlight int) bool {
-	h.isVoteDelayed = !h.pool.IsWithinPace()
-	return !h.isVoteDelayed && h.pool.HasRoomInFlight(costInFlight)
-}
+func (h *coreHost) MayRejoinSeal() bool { return h.orderer.MayRejoinSeal() }
 
-func (h *coreHost) MayRejoinSeal() bool {
-	h.isVoteDelayed = h.pacemaker.LeaderTenure() < pacemaker.RejoinVoteTenure*h.pacemaker.Timeouts().BaseLate
-	return !h.isVoteDelayed
-}
-
-func (h *coreHost) MayRedeem() bool {
-	h.isVoteDelayed = !(*Replica)(h).mayRedeem()
-	return !h.isVoteDelayed
-}
+func (h *coreHost) MayRedeem() bool { return (*Replica)(h).mayRedeem() }
 
 func (h *coreHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
-
-func (h *coreHost) AcceptsEntries(peer certificate.MemberID) bool {
-	return h.router.Route().UsesRelay(peer)
-}
 
 func (h *coreHost) Append(blocks []*certificate.Block, qc *certificate.QC) error {
 	return h.store.Append(blocks, qc)
@@ -57,8 +42,5 @@ func (h *coreHost) Append(blocks []*certificate.Block, qc *certificate.QC) error
 
 func (h *coreHost) StartPreverify(block *certificate.Block) {
 	h.preverifiedSince[block] = h.now
-	if h.machine.Directory().HoldsLargeChangeSet(block.Entries) {
-		h.pool.StartBlockCheck(block)
-	}
 	h.host.StartPreverify(block)
 }

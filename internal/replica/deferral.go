@@ -11,7 +11,7 @@ import (
 // maxCommitDeferral is how long a member does without commit QCs that nobody waits for (journal/cpu-per-block.md).
 const maxCommitDeferral = 40 * time.Millisecond
 
-// maxDeferredCost is the uncommitted cost from which a QC is cheap beside its blocks. It is far below consensus.MaxCostInFlight.
+// maxDeferredCost is the uncommitted cost from which a QC is cheap beside its blocks.
 const maxDeferredCost = state.MaxBlockCost / 2
 
 // deferralState records the commit votes for which this member last asked for the QC, and last did not.
@@ -35,11 +35,11 @@ func (r *Replica) sendVotes(message *wire.Votes) {
 	r.router.SendVotes(r.now, message)
 }
 
-// canDeferCommit reports that no waiting or timed input and no change of the registry is in
+// canDeferCommit reports that no waiting input and no change of the registry is in
 // the blocks that vote adds, and that a later block follows, whose QC will finalize them.
 func (r *Replica) canDeferCommit(vote *certificate.SignedStatement) bool {
 	last := r.deferral.requested
-	if !r.router.Route().HasRelay || r.now-r.deferral.requestedAt >= maxCommitDeferral || r.pool.HasTimedInputs() ||
+	if !r.router.Route().HasRelay || r.now-r.deferral.requestedAt >= maxCommitDeferral || r.orderer.IsTiming() ||
 		last.Epoch != vote.Epoch || last.View != vote.View || !r.core.HasPreparedChild(vote) {
 		return false
 	}

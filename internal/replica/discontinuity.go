@@ -18,7 +18,7 @@ func (r *Replica) mayRedeem() bool {
 	return !r.clock.HasDiscontinuity(r.reading, directory.Time()) || directory.Rules() < certificate.Rules5
 }
 
-// checkRedemption keeps a redemption out of the blocks for which this member would not vote.
+// checkRedemption refuses a redemption for which this member would not vote.
 func (r *Replica) checkRedemption(input *state.Input) error {
 	if request := input.Request(); request != nil && request.Kind == certificate.RequestRedeem && !r.mayRedeem() {
 		return errTimeDiscontinuity

@@ -1,7 +1,6 @@
 // Package replica joins the deterministic parts of a member: the voting core (package
-// consensus), the peers' liveness (peers), the timers (pacemaker), the inputs (mempool) and
-// the routes (relay). It adds the heartbeats, the repair of lost messages and the
-// pace of a leader's proposals.
+// consensus), the peers' liveness (peers), the timers (pacemaker), the inputs (mempool), their way
+// into blocks (ordering) and the routes (relay). It adds the heartbeats and the repair of lost messages.
 //
 // A Replica has no goroutine, clock, socket or file of its own. Its caller
 // reports events (Receive, Submit, SetConnected, and the Finish methods)

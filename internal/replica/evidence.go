@@ -48,6 +48,6 @@ func (r *Replica) RestorePinned(statements []certificate.SignedStatement) {
 func (r *Replica) submitEvidence() {
 	for _, proof := range r.core.Evidence().ListProofs() {
 		// A refusal is cheap and temporary: the log has yet to reach the key, or rules that take a retired one.
-		_ = r.pool.Submit(state.NewEvidenceInput(proof))
+		_ = r.orderer.Submit(state.NewEvidenceInput(proof))
 	}
 }

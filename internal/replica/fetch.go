@@ -65,13 +65,13 @@ func (r *Replica) fetchMissingBlocks() {
 		return
 	}
 	missing, qc := r.core.FindMissingBlock()
-	fetcher.isMissing = qc != nil
+	fetcher.isMissing = qc != nil && !r.orderer.IsBuilding(missing.Height)
 	if !fetcher.isMissing {
 		fetcher.missing = signer.BlockID{} // a view change can hide the need for it, and then the reply is lost
 		return
 	}
 	if missing != fetcher.missing {
-		// A proposal that is merely late gets a tick to arrive. A member that is being served
+		// A cut that is merely late gets a tick to arrive. A member that is being served
 		// asks one peer after another, without delay, which uses all their budgets.
 		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+peers.TickInterval, 2
 		if r.now < fetcher.servedUntil {

@@ -24,7 +24,7 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 	r.sendClockRequest(id)
 	r.sendHeartbeat(peer)
 	if id == r.core.Leader() {
-		r.pool.ResendAll()
+		r.orderer.ResendToLeader()
 	}
 }
 
@@ -32,7 +32,7 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 // member's state, fence, availability, route, view, complaint or idleness changes.
 func (r *Replica) sendHeartbeats() {
 	memberState, route := r.core.State(), r.router.Route()
-	isIdle := r.peers.UpdateIdleness(r.pool.Len() > 0 || r.fetcher.isMissing || r.pacemaker.Target() != 0)
+	isIdle := r.peers.UpdateIdleness(r.orderer.HasInputs() || r.fetcher.isMissing || r.pacemaker.Target() != 0)
 	if r.now < r.nextHeartbeatAt && memberState == r.announced.State && route == r.announced.Route &&
 		r.peers.Availability() == r.announced.Availability && isIdle == r.announced.IsIdle && r.core.GetFence() == r.announced.Fence {
 		return
@@ -77,9 +77,9 @@ func (r *Replica) runMaintenance() {
 		return
 	}
 	r.pollClocks()
-	r.pool.ResendStale()
+	r.pool.DropIdlePrincipals()
 	if rejoin := r.core.MakeRejoin(); rejoin != nil {
-		_ = r.pool.Submit(rejoin) // the log limits repeated rejoins; the next call retries
+		_ = r.orderer.Submit(rejoin) // the log limits repeated rejoins; the next call retries
 	}
 }
 
@@ -90,6 +90,7 @@ func (r *Replica) describePosition() wire.Heartbeat {
 		IsIdle: r.peers.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Fence: r.core.GetFence(),
 		Watermark: r.core.SignWatermark(),
 	}
+	r.orderer.FillHeartbeat(&heartbeat)
 	if vote := r.signer.Released().Prepare; r.core.IsInView(vote) {
 		heartbeat.PreparedHeight = vote.Height
 	}
@@ -107,9 +108,6 @@ func (r *Replica) sendHeartbeat(peer *peers.Peer) {
 
 func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.Heartbeat) {
 	peer, link := r.peers.GetPeer(from), &r.links[from]
-	if heartbeat.PreparedHeight != peer.Heartbeat.PreparedHeight {
-		link.preparedProgressAt = r.now
-	}
 	if link.aheadHeight <= r.core.CertifiedHeight() && heartbeat.CommittedHeight > r.core.CertifiedHeight() {
 		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+2*peers.TickInterval+r.getCommitLag() // the QC may be on its way
 		r.fetcher.isPeerAhead = true
@@ -118,7 +116,7 @@ func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.He
 		r.nextTickAt = r.now
 	}
 	if heartbeat.Fence != 0 {
-		r.proposer.hasFencedPeer = true
+		r.hasFencedPeer = true
 	}
 	hasNewRoute := heartbeat.Route != peer.Heartbeat.Route
 	r.pacemaker.ObserveHeartbeat(&peer.Heartbeat, heartbeat)

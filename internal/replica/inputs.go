@@ -5,35 +5,48 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
-	"github.com/bulwark-council/bulwark/internal/mempool"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// poolHost is the Replica as a mempool.Host.
-type poolHost Replica
+// orderingHost is the Replica as an ordering.Host and as a mempool.Host.
+type orderingHost Replica
 
-func (h *poolHost) ReadOrderingClocks() (time.Duration, certificate.Timestamp) {
+func (h *orderingHost) ReadClocks() (time.Duration, certificate.Timestamp) {
+	return h.now, (*Replica)(h).getCouncilTime()
+}
+
+func (h *orderingHost) ReadOrderingClocks() (time.Duration, certificate.Timestamp) {
 	return h.now, max((*Replica)(h).getCouncilTime(), h.core.Tip().Time+1)
 }
 
-func (h *poolHost) IsLeader() bool                             { return (*Replica)(h).isLeader() }
-func (h *poolHost) IsProposed(key certificate.RequestKey) bool { return h.core.IsProposed(key) }
-func (h *poolHost) Refuse(input *state.Input, err error)       { h.host.Refuse(input, err) }
+func (h *orderingHost) Send(to certificate.MemberID, message wire.Message) { h.host.Send(to, message) }
+func (h *orderingHost) Broadcast(message wire.Message)                     { h.host.Broadcast(message) }
+func (h *orderingHost) StartJob(job *ordering.Job)                         { h.host.StartJob(job) }
+func (h *orderingHost) Refuse(input *state.Input, err error)               { h.host.Refuse(input, err) }
+func (h *orderingHost) IsIgnoring(peer certificate.MemberID) bool          { return h.peers.IsIgnoring(peer) }
+func (h *orderingHost) MayRedeem() bool                                    { return (*Replica)(h).mayRedeem() }
+func (h *orderingHost) TakePadding(height uint64) bool                     { return (*Replica)(h).takePadding(height) }
 
-func (h *poolHost) Penalize(peer certificate.MemberID, cause string) {
+func (h *orderingHost) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {
+	if !h.core.HasKey() {
+		return certificate.Signature{}, false
+	}
+	return h.signer.SignOrdering(hash)
+}
+
+func (h *orderingHost) Penalize(peer certificate.MemberID, cause string) {
 	h.peers.Penalize(peer, cause)
 }
-func (h *poolHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
 
-func (h *poolHost) ObserveEvidence(evidence *certificate.Evidence) {
+func (h *orderingHost) ObserveEvidence(evidence *certificate.Evidence) {
 	if !h.machine.HasLogged(evidence) {
 		h.core.Evidence().AddProof(evidence)
 	}
 }
 
-func (h *poolHost) ObserveWait(isCommitted bool, wait time.Duration) {
+func (h *orderingHost) ObserveWait(isCommitted bool, wait time.Duration) {
 	stage := StageOrder
 	if isCommitted {
 		stage = StageRequest
@@ -51,7 +64,7 @@ func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
 			err = r.checkRedemption(input)
 		}
 		if err == nil {
-			err = r.pool.Submit(input)
+			err = r.orderer.Submit(input)
 		}
 		if err != nil {
 			r.host.Refuse(input, err)
@@ -59,79 +72,23 @@ func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
 	}
 }
 
-// IsQueueOpen reports whether this member keeps forwarded inputs. One that is not
-// the leader does so only during a view change, which the sender may have finished first.
-func (r *Replica) IsQueueOpen() bool {
-	return r.isLeader() || !r.pacemaker.HasLeaderCommitted() || r.pacemaker.Target() != 0
-}
-
-func (r *Replica) receiveForward(from certificate.MemberID, message *mempool.Forward) {
-	isNeeded := r.IsQueueOpen()
-	if message.Mode == wire.ForwardTimedBroadcast {
-		isNeeded = r.core.IsVoting()
-	} else if message.Mode == wire.ForwardToLeader && r.peers.WasPenalizedRecently(from) {
-		isNeeded = false // a flood that waited in the connection during the penalty would outlast its source
-	}
-	if isNeeded {
-		r.pool.Receive(from, message)
-	}
-}
-
-// FinishAuthenticate reports the results of Host.StartAuthenticate.
-func (r *Replica) FinishAuthenticate(now clock.Reading, job *mempool.Job, errs []error) {
+// FinishJob reports that a job of Host.StartJob has run.
+func (r *Replica) FinishJob(now clock.Reading, job *ordering.Job) {
 	r.setTime(now)
-	if r.core.IsSuspended() {
-		errs = nil
-	}
-	r.pool.FinishJob(job, errs)
+	work := job.GetWork()
+	r.observeVerification(work.Cost+job.CountParsed()/parsedPerUnit, work.ChangeSetCost, job.GetStartTime())
+	r.orderer.FinishJob(job)
 }
 
-// updatePoolLimits passes the pacemaker's timeouts to the pool.
-func (r *Replica) updatePoolLimits() {
+// updateTiming passes the pacemaker's timeouts to the orderer.
+func (r *Replica) updateTiming() {
 	timeouts := r.pacemaker.Timeouts()
-	r.pool.SetLimits(mempool.Limits{
-		Delay: timeouts.Delay, Late: timeouts.Late, Rebroadcast: timeouts.Rebroadcast, Overdue: r.pacemaker.GetOverdueTimeout(r.pool.IsBusy()),
-		QueueTime:      timeouts.UsualLate,
-		CopyDelay:      min(timeouts.Rebroadcast, r.pacemaker.GetExtensionLimit()),
-		RejoinDelay:    (pacemaker.RejoinProposalTenure + 1) * timeouts.BaseLate,
-		Quota:          max(int(time.Duration(timeouts.MinServiceRate)*timeouts.BaseLate/time.Second), 1),
-		MinServiceRate: timeouts.MinServiceRate, MaxServiceRate: timeouts.MaxServiceRate,
-	})
+	r.orderer.SetTiming(ordering.Timing{Delay: timeouts.Delay, Late: timeouts.BaseLate, UsualLate: timeouts.UsualLate, IsSingleSite: timeouts.IsSingleSite})
 }
 
-// observeInputs rebroadcasts slow inputs, and returns the state of their timers.
-func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
-	r.pool.SetWatchingSince(watch.Since)
-	if watch.IsQuorumHeard {
-		timeout := r.pacemaker.Timeouts().Rebroadcast
-		if !r.isLeader() && !r.peers.IsLive(r.peers.GetPeer(r.core.Leader())) {
-			timeout = 0 // the peers may reach it
-		}
-		r.pool.RebroadcastSlowInputs(timeout)
-	}
-	var observed pacemaker.Observation
-	observed.TimerWait, observed.UnservedWait = r.pool.CheckTimers()
-	observed.IsBusy = r.pool.WasBusyWithin(observed.TimerWait) // a timer keeps the extension with which it started
-	// The check of a large change set delays every other input, as a high load does.
-	observed.CheckTime = r.pool.GetCheckTime()
-	if observed.CheckTime > 0 {
-		r.largeCheckUntil = r.now + r.pacemaker.Timeouts().Delay
-	}
-	observed.IsBusy = observed.IsBusy || r.largeCheckUntil != 0 && r.now-observed.TimerWait < r.largeCheckUntil
-	observed.HasTimers, observed.HasInheritedTimers = r.pool.HasTimedInputs(), r.pool.HasInheritedTimers()
-	return observed
-}
-
-// flushInputs sends the inputs that accumulated since the last call, and has those of peers verified.
-func (r *Replica) flushInputs() {
-	for _, message := range r.pool.TakeForwards() {
-		if message.Mode == wire.ForwardTimedBroadcast {
-			r.host.Broadcast(message)
-		} else {
-			r.host.Send(r.core.Leader(), message)
-		}
-	}
-	for job := r.pool.TakeJob(); job != nil; job = r.pool.TakeJob() {
-		r.host.StartAuthenticate(job)
+// compareVotes shows this member's cut to a peer that has sent a vote for another block. That finds an equivocating leader sooner than the heartbeats do.
+func (r *Replica) compareVotes(vote *certificate.Statement, from certificate.MemberID) {
+	if r.core.IsOtherVote(vote) {
+		r.orderer.ShowCut(from, vote.Height)
 	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -25,7 +24,7 @@ const (
 	frameCost    = 2 << 10
 	// A sender that is floodThreshold ahead stops being a relay, before a pause can delay its QCs.
 	floodThreshold = readBurst / 4
-	// Blocks, proposals and forwards that this member needs cost this many times less.
+	// Blocks, cuts and batches cost this many times less.
 	bulkDiscount = 16
 	// A relay sends two QCs a block, which can be 4 ms apart, or a bundle for each late vote of its site.
 	qcDiscount = 4
@@ -36,20 +35,15 @@ type FrameAction uint8
 
 // The actions for a frame.
 const (
-	// DiscardFrame drops a frame that the replica does not need.
-	DiscardFrame FrameAction = iota
 	// PostFrame queues the frame for Replica.Receive.
-	PostFrame
+	PostFrame FrameAction = iota
 	// PostFrameAndWait is PostFrame, and reads nothing more until Replica.Receive has returned.
 	PostFrameAndWait
 )
 
-// ChooseFrameAction returns the action for a frame of size bytes that holds message.
-func ChooseFrameAction(reader Reader, message wire.Message, size int) FrameAction {
-	switch forward, isForward := message.(*mempool.Forward); {
-	case isForward && !reader.IsQueueOpen() && forward.Mode != wire.ForwardTimedBroadcast:
-		return DiscardFrame
-	case size > largeFrameSize:
+// ChooseFrameAction returns the action for a frame of size bytes.
+func ChooseFrameAction(size int) FrameAction {
+	if size > largeFrameSize {
 		return PostFrameAndWait
 	}
 	return PostFrame
@@ -60,8 +54,6 @@ type Reader interface {
 	// Now returns the reader's monotonic time, which Sleep advances.
 	Now() time.Duration
 	Sleep(duration time.Duration)
-	// IsQueueOpen returns a recent result of Replica.IsQueueOpen.
-	IsQueueOpen() bool
 	// IsPenalized reports that Replica.IsIgnoring held after one of the peer's frames since ClearPenalty.
 	IsPenalized() bool
 	ClearPenalty()
@@ -88,7 +80,7 @@ func (l *Limiter) FinishFrame(reader Reader, message wire.Message, size int) (pa
 		reader.ClearPenalty()
 	}
 	now := reader.Now()
-	lead := l.budget.spend(now, computeFrameCost(message, size, reader.IsQueueOpen()), byteRate{readByteRate, readBurst})
+	lead := l.budget.spend(now, computeFrameCost(message, size), byteRate{readByteRate, readBurst})
 	if lead > floodThreshold && now >= l.nextReportAt {
 		l.nextReportAt = now + floodThreshold
 		reader.ReportFlood()
@@ -100,21 +92,17 @@ func (l *Limiter) FinishFrame(reader Reader, message wire.Message, size int) (pa
 }
 
 // computeFrameCost returns the bytes that a frame of size bytes counts for against readByteRate.
-func computeFrameCost(message wire.Message, size int, isQueueOpen bool) int {
+func computeFrameCost(message wire.Message, size int) int {
 	cost := size + frameCost
-	switch message := message.(type) {
+	switch message.(type) {
 	case *wire.Blocks:
 		cost /= bulkDiscount
-	case *wire.Proposal:
-		cost = size/bulkDiscount + frameCost // also from a former relay or leader, which may not know that yet
+	case *wire.Cut, *wire.Batch:
+		cost = size/bulkDiscount + frameCost
 	case *wire.QC, *wire.Bundle:
 		cost /= qcDiscount
-	case *mempool.Forward:
-		if message.Mode == wire.ForwardTimedBroadcast {
-			cost /= 2 // an honest member then uses at most a third of its rate for these
-		} else if isQueueOpen {
-			cost = (2*size + frameCost) / bulkDiscount
-		}
+	case *wire.Forward: // an origin sends one for each turn that has admitted a request
+		cost = (2*size + frameCost) / bulkDiscount
 	}
 	return cost
 }

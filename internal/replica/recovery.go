@@ -10,7 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// A leader proposes empty blocks up to a peer's fence, which an idle council would otherwise take half a minute to reach.
+// A leader cuts empty blocks up to a peer's fence, which an idle council would otherwise take half a minute to reach.
 // Nobody can check a fence, so each peer gets paddingBurst such blocks at once, and then paddingRate a second.
 const (
 	paddingBurst = 10 * consensus.VoteWindow
@@ -53,24 +53,23 @@ func (r *Replica) answerDeferredRecoveryRequests() {
 	}
 }
 
-// findPaddingLimiter returns the limiter of a peer whose fence is above this leader's last proposal, and which allows an empty block now. It returns nil if there is none.
-func (r *Replica) findPaddingLimiter(now time.Time) *rate.Limiter {
-	if !r.proposer.hasFencedPeer || r.machine.Directory().IsLoading() {
-		return nil
+// takePadding reports whether a peer whose fence is above height allows an empty block now, and charges it.
+func (r *Replica) takePadding(height uint64) bool {
+	if !r.hasFencedPeer {
+		return false
 	}
-	head, _ := r.signer.Current().Head()
 	for peer := range r.peers.LivePeers {
 		heartbeat, link := &peer.Heartbeat, &r.links[peer.ID]
-		if heartbeat.Epoch != r.core.Epoch() || heartbeat.View != r.core.View() || heartbeat.Fence <= head.Height || heartbeat.Fence == consensus.UnknownFence {
+		if heartbeat.Epoch != r.core.Epoch() || heartbeat.View != r.core.View() || heartbeat.Fence <= height || heartbeat.Fence == consensus.UnknownFence {
 			continue
 		}
 		if link.padding == nil {
 			link.padding = rate.NewLimiter(paddingRate, paddingBurst)
 		}
-		if link.padding.TokensAt(now) >= 1 {
-			return link.padding
+		if link.padding.AllowN(time.Unix(0, int64(r.now)), 1) {
+			return true
 		}
 	}
-	r.proposer.hasFencedPeer = false // until the next heartbeat with a fence
-	return nil
+	r.hasFencedPeer = false // until the next heartbeat with a fence
+	return false
 }

@@ -15,16 +15,11 @@ const (
 	// member's links. A lagging member asks several peers. Each reply counts as at least minReplySize.
 	replyByteRate = 2 << 20
 	minReplySize  = 32 << 10
-	// resendByteRate limits the proposals resent to one peer. A congested link
-	// looks like loss, and resending would congest it further.
-	resendByteRate = 256 << 10
 )
 
 // link is the state of repairing one peer, and of being repaired by it.
 type link struct {
 	connectedAt, heartbeatSentAt time.Duration
-	// preparedProgressAt is when the prepared height in the peer's heartbeats last changed.
-	preparedProgressAt time.Duration
 	// aheadHeight is a committed height that the peer claimed. If this member has no QC for it at qcRequestAt, it asks.
 	aheadHeight uint64
 	qcRequestAt time.Duration
@@ -34,7 +29,7 @@ type link struct {
 	// deferredRecoveryRequest waits for a WAL batch, or is nil.
 	deferredRecoveryRequest *wire.RecoveryRequest
 
-	replies, resends byteBudget
+	replies byteBudget
 	// padding limits the empty blocks that the peer's fence causes. It is nil until the first.
 	padding *rate.Limiter
 }
@@ -52,7 +47,7 @@ func (l *link) hasLost(now, sentAt time.Duration) bool {
 // lost, so progress rests on this and never on a first transmission. It runs on
 // this member's own timer, so a peer cannot amplify it.
 func (r *Replica) repairPeers() {
-	_, arrivedAt := r.core.FindNextBlock()
+	arrivedAt := r.orderer.FindNextArrival()
 	latestMessages, isStalled := r.collectUncommittedMessages(), r.isStalled(arrivedAt)
 	for peer := range r.peers.LivePeers {
 		heartbeat := &peer.Heartbeat
@@ -66,23 +61,27 @@ func (r *Replica) repairPeers() {
 		for _, message := range latestMessages {
 			r.host.Send(peer.ID, message)
 		}
-		if r.isLeader() && heartbeat.View == r.core.View() {
-			r.resendProposals(peer)
-		}
 	}
 }
 
-// repairView resends the view change to the leader, or as leader the new view.
+// repairView resends the view change to the leader. Any member sends the new view, since a leader could otherwise
+// stall the view by keeping it from a few honest members, or by giving them another, whose signature is then evidence.
 func (r *Replica) repairView(peer *peers.Peer) {
-	released := r.signer.Released()
-	if released.ViewChange == nil || !r.core.IsInView(&released.ViewChange.Statement) ||
-		peer.Heartbeat.View == r.core.View() && peer.Heartbeat.HasBase {
+	released, hasBase := r.signer.Released(), peer.Heartbeat.View == r.core.View() && peer.Heartbeat.HasBase
+	if released.ViewChange == nil || !r.core.IsInView(&released.ViewChange.Statement) {
 		return
 	}
-	if peer.ID == r.core.Leader() {
-		r.host.Send(peer.ID, released.ViewChange)
-	} else if r.isLeader() && released.NewView != nil {
+	isLate := r.now-r.viewStartedAt > 2*r.pacemaker.Timeouts().Delay
+	switch {
+	case peer.ID == r.core.Leader():
+		if !hasBase {
+			r.host.Send(peer.ID, released.ViewChange)
+		}
+	case released.NewView == nil:
+	case !hasBase && (r.isLeader() || isLate):
 		r.host.Send(peer.ID, released.NewView)
+	case isLate && !r.isLeader() && !r.core.HasViewCommitted():
+		r.host.Send(peer.ID, &wire.Gossip{Statements: []certificate.SignedStatement{released.NewView.Statement}})
 	}
 }
 
@@ -115,24 +114,8 @@ func (r *Replica) collectUncommittedMessages() (messages []wire.Message) {
 	return append(messages, &wire.Votes{Votes: votes})
 }
 
-// resendProposals sends a peer the uncommitted proposals that it has not voted for.
-func (r *Replica) resendProposals(peer *peers.Peer) {
-	link := &r.links[peer.ID]
-	if peer.HeardAt-link.preparedProgressAt < peers.HeartbeatInterval/2 {
-		return
-	}
-	for _, proposal := range r.core.ListProposals(peer.Heartbeat.PreparedHeight) {
-		size := proposal.Block.EncodedSize()
-		arrivedAt, _ := r.core.FindArrival(proposal.Vote.Hash)
-		if link.hasLost(r.now, arrivedAt) && link.mayReply(r.now, size) || link.resends.trySpend(r.now, size, byteRate{resendByteRate, time.Second}) {
-			r.host.Send(peer.ID, proposal)
-		}
-	}
-}
-
 // serveNewRoute sends a peer what it missed while it changed its route.
 func (r *Replica) serveNewRoute(peer *peers.Peer) {
-	r.router.ResendProposals(peer.ID)
 	route := peer.Heartbeat.Route
 	if route.HasRelay && route.Relay != r.self || !r.links[peer.ID].mayReply(r.now, 0) {
 		return

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/relay"
@@ -37,21 +39,20 @@ type Replica struct {
 	peers     *peers.Tracker
 	pacemaker *pacemaker.Pacemaker
 	pool      *mempool.Pool
+	orderer   *ordering.Orderer
 	router    *relay.Router
 
 	// connectedPeers has every peer that was ever connected, member or not.
 	connectedPeers [certificate.MaxMemberCount]*peers.Peer
 	links          [certificate.MaxMemberCount]link
-	proposer       proposerState
 	fetcher        fetcherState
 	deferral       deferralState
 	diskBacklog    diskBacklog
 	// preverifiedSince has the start of each preverification in flight.
 	preverifiedSince map[*certificate.Block]time.Duration
-	// The check of a large change set makes the council busy until largeCheckUntil.
-	largeCheckUntil time.Duration
-	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
-	isVoteDelayed bool
+	// hasFencedPeer is false only if no peer's fence calls for an empty block.
+	hasFencedPeer bool
+	viewStartedAt time.Duration
 	// hasDeferredRecoveryRequests reports that a link may have one.
 	hasDeferredRecoveryRequests bool
 	// announced is the position in the last round of heartbeats.
@@ -74,7 +75,10 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 	r.core = consensus.New(config.Config, (*coreHost)(r), (*coreHost)(r))
 	r.peers = peers.New(r.self, r.core, r.logger, r.now)
 	r.pacemaker = pacemaker.New(r.self, r.core, r.peers, r.getLeaderOrder, r.logger, r.now)
-	r.pool = mempool.New(r.self, config.Machine, (*poolHost)(r))
+	r.pool = mempool.New(config.Machine, (*orderingHost)(r))
+	r.orderer = ordering.New(ordering.Config{
+		CouncilID: config.CouncilID, Self: r.self, Machine: config.Machine, Verify: config.Verify, Core: r.core, Pool: r.pool, Host: (*orderingHost)(r),
+	})
 	r.router = relay.New(r.self, r.core, r.peers, r.pacemaker.HasLeaderCommitted, r.host)
 	r.resumeFromStore()
 	return r, r.getFailure()
@@ -94,7 +98,7 @@ func (r *Replica) getFailure() error {
 	if r.failure != nil {
 		return r.failure
 	}
-	return r.core.Err()
+	return cmp.Or(r.core.Err(), r.orderer.Err())
 }
 
 func (r *Replica) getLeaderOrder() []string { return r.machine.Directory().LeaderOrder() }
@@ -123,8 +127,12 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	switch message := message.(type) {
 	case *wire.Votes:
 		r.router.ReceiveVotes(r.now, from, message)
+		for i := range message.Votes {
+			r.compareVotes(&message.Votes[i].Statement, from)
+		}
 	case *wire.Bundle:
 		r.router.ObserveBundle(r.now, from, message)
+		r.compareVotes(&message.Statement, from)
 	case *wire.BlockRequest:
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:
@@ -133,34 +141,32 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 		r.answerClockRequest(from, message)
 	case *wire.ClockReply:
 		r.receiveClockReply(from, message)
-	case *mempool.Forward:
-		r.receiveForward(from, message)
+	default:
+		r.orderer.Receive(from, message)
 	}
 }
 
-// FinishPreverify reports the result of Host.StartPreverify, and the time that it took on its goroutine.
-func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, body *state.Body, duration time.Duration) {
+// FinishPreverify reports the result of Host.StartPreverify.
+func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, body *state.Body) {
 	r.setTime(now)
 	if startedAt, found := r.preverifiedSince[block]; found {
 		delete(r.preverifiedSince, block)
-		r.pool.FinishBlockCheck(block)
-		cost := body.VerifiedCost()
-		if body.HasCheckedChangeSet() {
-			cost = 0 // it says nothing about the capacity for requests
-		}
-		r.peers.ObserveBlock(computeVerificationCost(body.VerifiedCost(), body.ChangeSetCost()))
-		r.peers.ObserveVerification(cost, duration, r.now-startedAt)
+		r.observeVerification(cmp.Or(body.VerifiedCost(), maxVerificationCost), body.ChangeSetCost(), startedAt)
 		r.core.FinishPreverify(block, body)
 	}
 }
 
-// computeVerificationCost bounds the time that a block took to verify, in units of state.UnitDuration. A delay beyond that shows a slow
-// machine. Work of unknown cost, as on a block with a forged signature or a large change set, counts as the most that a leader can cause.
-func computeVerificationCost(verifiedCost, changeSetCost int) int {
-	if verifiedCost == 0 {
-		return consensus.MaxCostInFlight
-	}
-	return min(verifiedCost+changeSetCost*consensus.MaxCostInFlight/state.MaxActionCost, consensus.MaxCostInFlight)
+const (
+	// maxVerificationCost stands for work of unknown cost, as on a large change set.
+	maxVerificationCost = 3 * state.MaxBlockCost
+	// parsedPerUnit is the number of inputs that can be parsed in state.UnitDuration.
+	parsedPerUnit = 16
+)
+
+// observeVerification bounds the time that a verification needed by its cost. A delay beyond that shows a slow machine.
+func (r *Replica) observeVerification(cost, changeSetCost int, startedAt time.Duration) {
+	r.peers.ObserveBlock(min(cost+changeSetCost*maxVerificationCost/state.MaxActionCost, maxVerificationCost))
+	r.peers.ObserveVerification(r.now - startedAt)
 }
 
 // FinishLogSync reports that the work of Host.StartLogSync is done.
@@ -178,8 +184,6 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 		case *wire.Votes:
 			r.host.ObserveLatency(StageVote, delay)
 			r.sendVotes(message)
-		case *wire.Proposal:
-			r.router.SendProposal(r.now, message)
 		default:
 			r.host.Broadcast(message)
 		}
@@ -208,12 +212,12 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 		r.handleCoreEvents()
 	}
 	r.sendHeartbeats()
-	r.isVoteDelayed = false
-	r.core.Vote()
+	r.core.Vote() // the vote for a base, and a new view, come before the blocks that follow them
 	r.handleCoreEvents()
 	if !r.core.IsSuspended() {
-		r.propose()
-		r.flushInputs()
+		r.orderer.Advance()
+		r.core.Vote()
+		r.handleCoreEvents()
 		r.flushGossip()
 		r.fetchMissingBlocks()
 	}
@@ -233,35 +237,17 @@ func (r *Replica) tick() {
 	r.peers.Tick()
 	watch := r.pacemaker.Tick()
 	timeouts := r.pacemaker.Timeouts()
-	r.updatePoolLimits()
+	r.updateTiming()
 	r.core.VerifiesEarly = !timeouts.IsSingleSite
 	var observed pacemaker.Observation
 	if !r.core.IsSuspended() {
-		observed = r.observeInputs(watch)
-		longestWait := min(observed.UnservedWait, r.now-watch.Since)
-		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
-			observed.NextArrivedAt = arrivedAt
-			longestWait = max(longestWait, r.now-arrivedAt-r.getCommitLag())
-			if r.hasExpired(header) && r.pacemaker.HasLeaderCommitted() {
-				observed.ExpiredArrivedAt = arrivedAt
-			}
-		}
-		// Relays that each stay inside their own timeout can together make a correct leader late.
-		if r.pacemaker.IsRelaySuspect(longestWait, observed.IsBusy) {
-			r.router.DropRelay()
-		}
+		r.orderer.Tick()
+		observed = r.orderer.Observe(watch)
 		r.requestCommitQCs()
 		r.submitEvidence()
 	}
 	r.pacemaker.CheckLeader(watch, observed)
 	r.router.Tick(r.now, timeouts.Late)
-}
-
-// hasExpired reports that a block can get no prepare QC any more. The last votes for it
-// arrive up to Timeouts.Delay after its time limit, and commit votes have no such limit.
-func (r *Replica) hasExpired(header *certificate.Header) bool {
-	qc := r.core.HighestQC()
-	return (qc == nil || qc.Height < header.Height) && header.Time < r.getCouncilTime().Add(-clock.MaxSkew-r.pacemaker.Timeouts().Delay)
 }
 
 // Deadline returns the monotonic time at which Advance must next be called.
@@ -272,12 +258,9 @@ func (r *Replica) Deadline() time.Duration {
 		return deadline
 	case r.core.HasWork():
 		return r.now
-	case r.peers.Availability() == wire.AvailabilityStopping || r.pool.Len() > 0 || r.isVoteDelayed ||
+	case r.peers.Availability() == wire.AvailabilityStopping || r.orderer.IsActive() ||
 		r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
 		deadline = min(deadline, r.nextTickAt)
 	}
-	if r.proposer.nextProposalAt > r.now && r.isLeader() && (r.pool.QueueLen() > 0 || r.proposer.hasFencedPeer) {
-		deadline = min(deadline, r.proposer.nextProposalAt)
-	}
-	return min(deadline, r.core.Evidence().Deadline())
+	return min(deadline, r.orderer.Deadline(), r.core.Evidence().Deadline())
 }

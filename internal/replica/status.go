@@ -48,7 +48,7 @@ type Status struct {
 	RoundTrips map[certificate.MemberID]time.Duration
 	// AbsentPeerEpochs has the epoch of the last heartbeat of each peer that is no longer live.
 	AbsentPeerEpochs map[certificate.MemberID]uint64
-	// IsBusy reports a recent demand on the council above that of an incident.
+	// IsBusy reports that a recent block could not take all the inputs that waited for it.
 	IsBusy bool
 	// CanStop reports that the member has resigned, and that stopping it now delays no request.
 	CanStop bool
@@ -77,7 +77,7 @@ func (r *Replica) Status() Status {
 		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
-		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(), IsBusy: r.pool.IsBusy(),
+		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(), IsBusy: r.orderer.IsBusy(),
 		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading), clock: r.clock,
 		LeadEnd: r.clock.GetStoredLeadEnd(r.reading, tip.Time), AbsentPeerEpochs: map[certificate.MemberID]uint64{},
 		signals: healthSignals{

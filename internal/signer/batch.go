@@ -29,6 +29,7 @@ type Batch struct {
 
 	messages []wire.Message
 	votes    []certificate.SignedStatement
+	blocks   []*certificate.Block
 
 	state          State
 	commitQC       *certificate.QC
@@ -49,11 +50,15 @@ func (s *Signer) IsBatchFull() bool {
 // Votes returns the votes that Release will return, for a checker to observe.
 func (b *Batch) Votes() []certificate.SignedStatement { return b.votes }
 
+// Blocks returns the blocks that the batch records. No message carries a block, so a simulation sees them here.
+func (b *Batch) Blocks() []*certificate.Block { return b.blocks }
+
 // StoreBlock records a block, so that it is durable before any later signature
 // is released. It stays in the WAL until the log store holds its height.
 func (s *Signer) StoreBlock(block *certificate.Block) {
 	s.next.addRecord(encodeBlockRecord(block))
 	s.next.maxHeight = max(s.next.maxHeight, block.Height)
+	s.next.blocks = append(s.next.blocks, block)
 }
 
 // DeferBlock is StoreBlock for a member that does not vote yet. It causes

@@ -9,10 +9,11 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // Keyring holds every generation of a member's signing key. It is safe for
-// concurrent use. Outside this package it signs only checkpoints and declarations.
+// concurrent use. Outside this package it signs only checkpoints, declarations, cuts and manifests.
 type Keyring struct {
 	councilID certificate.Hash
 	self      certificate.MemberID
@@ -45,6 +46,16 @@ func (k *Keyring) SignDeclaration(key certificate.PublicKey, statement certifica
 		return nil, fmt.Errorf("%w: a %s statement is not a declaration", ErrRuleViolation, statement.Kind)
 	}
 	return k.sign(key, statement)
+}
+
+// SignOrdering signs the hash of a cut or a manifest, and reports false if the keyring lacks key.
+// Safety rests on neither and neither is evidence, so they need no WAL record.
+func (k *Keyring) SignOrdering(key certificate.PublicKey, hash certificate.Hash) (certificate.Signature, bool) {
+	privateKey := k.find(key)
+	if privateKey == nil {
+		return certificate.Signature{}, false
+	}
+	return certificate.Signature(voi.Sign(voi.PrivateKey(privateKey), wire.GetOrderingBytes(k.councilID, hash))), true
 }
 
 func (k *Keyring) find(key certificate.PublicKey) ed25519.PrivateKey {

@@ -12,7 +12,7 @@ import (
 func TestWALOfAnotherMemberMakesAnObserver(t *testing.T) {
 	block, id := makeChild(testSeal, 0)
 	for name, sign := range map[string]func(*Signer) error{
-		"prepare":     func(s *Signer) error { return s.SignPrepare(block, nil, false) },
+		"prepare":     func(s *Signer) error { return s.SignPrepare(block, nil) },
 		"commit":      func(s *Signer) error { return s.SignCommit(makePrepareQC(0, id)) },
 		"view change": func(s *Signer) error { return s.SignViewChange(1) },
 	} {

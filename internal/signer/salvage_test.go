@@ -17,7 +17,7 @@ func TestSalvageFindsTheLockAfterADamagedBatch(t *testing.T) {
 	block, blockID := makeChild(testSeal, 0)
 	require.NoError(t, signer.EnterEpoch(1, testSeal))
 	signer.StoreBlock(block)
-	require.NoError(t, signer.SignPrepare(block, nil, false))
+	require.NoError(t, signer.SignPrepare(block, nil))
 	require.NoError(t, signer.SignCommit(makePrepareQC(0, blockID)))
 	releaseStatements(t, signer)
 	require.NoError(t, fileSystem.FlipBit(filepath.Join(testDataPath, WALDirectory, "wal-0"), 4096+20, 0))

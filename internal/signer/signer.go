@@ -195,9 +195,8 @@ func (s *Signer) CanPrepare(header *certificate.Header, parentQC *certificate.QC
 		parent == BlockID{parentQC.Height, parentQC.Hash}
 }
 
-// SignPrepare votes for a block that StoreBlock has recorded. If isProposal,
-// the vote is released with the block, as the leader's proposal.
-func (s *Signer) SignPrepare(block *certificate.Block, parentQC *certificate.QC, isProposal bool) error {
+// SignPrepare votes for a block that StoreBlock has recorded.
+func (s *Signer) SignPrepare(block *certificate.Block, parentQC *certificate.QC) error {
 	if !s.CanPrepare(&block.Header, parentQC) {
 		return ErrRuleViolation
 	}
@@ -209,11 +208,7 @@ func (s *Signer) SignPrepare(block *certificate.Block, parentQC *certificate.QC,
 	}
 	s.current.Prepare = vote
 	s.next.addRecord(encodePrepareRecord(vote))
-	if isProposal {
-		s.next.messages = append(s.next.messages, &wire.Proposal{Vote: *vote, Block: block})
-	} else {
-		s.next.votes = append(s.next.votes, *vote)
-	}
+	s.next.votes = append(s.next.votes, *vote)
 	return nil
 }
 
@@ -269,6 +264,11 @@ func (s *Signer) SignWatermark(nonce certificate.Hash) *certificate.SignedStatem
 // SignRejoin asks to seal epoch. It is not a consensus message and is not stored.
 func (s *Signer) SignRejoin(epoch uint64, nonce certificate.Hash) (*certificate.SignedStatement, error) {
 	return s.keyring.sign(s.key, certificate.Statement{Kind: certificate.KindRejoin, Epoch: epoch, Hash: nonce})
+}
+
+// SignOrdering signs the hash of a cut or a manifest, and reports false if the keyring lacks the selected key.
+func (s *Signer) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {
+	return s.keyring.SignOrdering(s.key, hash)
 }
 
 // FindOwnKey returns the key of this member that signed statement, if one did. The key may be retired.

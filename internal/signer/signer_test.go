@@ -57,8 +57,6 @@ func releaseStatements(t testing.TB, signer *Signer) (statements []certificate.S
 		switch message := message.(type) {
 		case *wire.Votes:
 			statements = append(statements, message.Votes...)
-		case *wire.Proposal:
-			statements = append(statements, message.Vote)
 		case *wire.ViewChange:
 			statements = append(statements, message.Statement)
 		case *wire.NewView:
@@ -99,28 +97,28 @@ func TestVotingRulesHoldAcrossPowerLoss(t *testing.T) {
 		isAllowed   bool
 		run         func(*Signer) error
 	}{
-		{"prepare that skips a height", false, func(s *Signer) error { return s.SignPrepare(second, nil, false) }},
-		{"prepare of the seal's child", true, func(s *Signer) error { return s.SignPrepare(first, nil, false) }},
-		{"second prepare at one height", false, func(s *Signer) error { return s.SignPrepare(sibling, nil, false) }},
-		{"prepare on another branch", false, func(s *Signer) error { return s.SignPrepare(siblingChild, nil, false) }},
-		{"prepare above a QC of another view", false, func(s *Signer) error { return s.SignPrepare(third, makePrepareQC(1, secondID), false) }},
-		{"prepare above a QC of this view", true, func(s *Signer) error { return s.SignPrepare(third, makePrepareQC(0, secondID), false) }},
+		{"prepare that skips a height", false, func(s *Signer) error { return s.SignPrepare(second, nil) }},
+		{"prepare of the seal's child", true, func(s *Signer) error { return s.SignPrepare(first, nil) }},
+		{"second prepare at one height", false, func(s *Signer) error { return s.SignPrepare(sibling, nil) }},
+		{"prepare on another branch", false, func(s *Signer) error { return s.SignPrepare(siblingChild, nil) }},
+		{"prepare above a QC of another view", false, func(s *Signer) error { return s.SignPrepare(third, makePrepareQC(1, secondID)) }},
+		{"prepare above a QC of this view", true, func(s *Signer) error { return s.SignPrepare(third, makePrepareQC(0, secondID)) }},
 		{"commit", true, func(s *Signer) error { return s.SignCommit(makePrepareQC(0, secondID)) }},
 		{"commit that lowers the lock", false, func(s *Signer) error { return s.SignCommit(makePrepareQC(0, firstID)) }},
 		{"commit in a later view", false, func(s *Signer) error { return s.SignCommit(makePrepareQC(1, secondID)) }},
 		{"view change", true, func(s *Signer) error { return s.SignViewChange(2) }},
 		{"second view change for one view", false, func(s *Signer) error { return s.SignViewChange(2) }},
 		{"commit in the view that was left", false, func(s *Signer) error { return s.SignCommit(makePrepareQC(0, BlockID{Height: 3})) }},
-		{"prepare without a new view", false, func(s *Signer) error { return s.SignPrepare(sibling, nil, false) }},
+		{"prepare without a new view", false, func(s *Signer) error { return s.SignPrepare(sibling, nil) }},
 		{"new view of another view", false, func(s *Signer) error { return s.AcceptNewView(makeNewView(1, secondID)) }},
 		{"new view", true, func(s *Signer) error { return s.AcceptNewView(makeNewView(2, secondID)) }},
 		{"second new view", false, func(s *Signer) error { return s.AcceptNewView(makeNewView(2, siblingID)) }},
 		{"own new view after another", false, func(s *Signer) error { return s.SignNewView(nil, nil) }},
-		{"prepare of a child before the base", false, func(s *Signer) error { return s.SignPrepare(third, nil, false) }},
-		{"prepare of the base", true, func(s *Signer) error { return s.SignPrepare(second, nil, false) }},
+		{"prepare of a child before the base", false, func(s *Signer) error { return s.SignPrepare(third, nil) }},
+		{"prepare of the base", true, func(s *Signer) error { return s.SignPrepare(second, nil) }},
 		{"entry into the current epoch", false, func(s *Signer) error { return s.EnterEpoch(1, testSeal) }},
 		{"becoming an observer", true, func(s *Signer) error { s.BecomeObserver(s.key); return nil }},
-		{"observer's prepare", false, func(s *Signer) error { return s.SignPrepare(third, nil, false) }},
+		{"observer's prepare", false, func(s *Signer) error { return s.SignPrepare(third, nil) }},
 		{"observer's view change", false, func(s *Signer) error { return s.SignViewChange(3) }},
 		{"observer's entry into an epoch", false, func(s *Signer) error { return s.EnterEpoch(2, secondID) }},
 		{"rejoin", true, func(s *Signer) error { return s.Rejoin(2, secondID) }},
@@ -157,7 +155,7 @@ func TestArbitraryCallerCannotObtainEvidence(t *testing.T) {
 			case 0, 1:
 				block, id := makeChild(target, random.IntN(2))
 				blocks = append(blocks, id)
-				_ = signer.SignPrepare(block, makePrepareQC(view, target), false)
+				_ = signer.SignPrepare(block, makePrepareQC(view, target))
 			case 2, 3:
 				_ = signer.SignCommit(makePrepareQC(view, target))
 			case 4:
@@ -231,9 +229,9 @@ func TestVotedHeightCoversTheLockAcrossAViewChangeAndARestart(t *testing.T) {
 			t.Fatalf("the voted height is %d, expected %d", signer.GetVotedHeight(), expected)
 		}
 	}
-	requireHeight(1, signer.SignPrepare(first, nil, false))
+	requireHeight(1, signer.SignPrepare(first, nil))
 	requireHeight(2, signer.SignCommit(makePrepareQC(0, secondID)))
-	requireHeight(2, signer.SignViewChange(1), signer.AcceptNewView(makeNewView(1, firstID)), signer.SignPrepare(first, nil, false))
+	requireHeight(2, signer.SignViewChange(1), signer.AcceptNewView(makeNewView(1, firstID)), signer.SignPrepare(first, nil))
 	fileSystem.Crash(memdisk.LoseUnsynced)
 	signer, _ = openSigner(t, fileSystem)
 	requireHeight(2)
@@ -242,7 +240,7 @@ func TestVotedHeightCoversTheLockAcrossAViewChangeAndARestart(t *testing.T) {
 func TestStateDoesNotCoverAnotherVoteOfTheSameRank(t *testing.T) {
 	signer := createSigner(t, memdisk.New(0))
 	block, _ := makeChild(testSeal, 0)
-	require.NoError(t, signer.SignPrepare(block, nil, false))
+	require.NoError(t, signer.SignPrepare(block, nil))
 	other := signer.Current().Prepare.Statement
 	other.Hash[0] ^= 1
 	if signer.Current().Covers(&other) {
@@ -310,7 +308,7 @@ func makeSampleRecords(t testing.TB) ([][]byte, State) {
 	signer.current.FirstNonces = nil
 	block, id := makeChild(testSeal, 0)
 	qc := makePrepareQC(0, id)
-	require.NoError(t, errors.Join(signer.SignPrepare(block, nil, false), signer.SignCommit(qc), signer.SignViewChange(1), signer.SignNewView(nil, qc)))
+	require.NoError(t, errors.Join(signer.SignPrepare(block, nil), signer.SignCommit(qc), signer.SignViewChange(1), signer.SignNewView(nil, qc)))
 	releaseStatements(t, signer)
 	watermarks := []certificate.SignedStatement{*signer.SignWatermark(certificate.Hash{2})}
 	return append(encodeState(signer.Current(), qc, watermarks), encodeBlockRecord(block)), *signer.Current()

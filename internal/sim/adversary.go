@@ -24,8 +24,11 @@ type adversary struct {
 	recipients []*node
 	// isInFirstHalf divides the nodes that get one version of each message from those that get the other.
 	isInFirstHalf *[maxNodeCount]bool
-	// forkHeads holds the end of the second chain of each view that a Byzantine member leads.
-	forkHeads map[certificate.Rank]*knownBlock
+	// supportedViews holds the leader of each view in which the Byzantine members vote for any block that an honest one does.
+	supportedViews map[wire.ViewID]*node
+	// lanes is indexed by node.
+	lanes    [maxNodeCount]*forgedLane
+	ordering observedOrdering
 
 	recentMessages []wire.Message
 	// votes holds the distinct votes seen on known blocks, oldest first.
@@ -56,7 +59,7 @@ func (s *simulation) chooseByzantineNodes() {
 func (s *simulation) makeByzantineNodes(members []*node, areTwins bool) {
 	s.adversary = adversary{
 		sim: s, isInFirstHalf: makeNodeSet(nil),
-		forkHeads: make(map[certificate.Rank]*knownBlock), signatures: make(map[signingRequest]certificate.SignedStatement),
+		supportedViews: make(map[wire.ViewID]*node), signatures: make(map[signingRequest]certificate.SignedStatement),
 	}
 	for _, member := range members {
 		member.isByzantine = true
@@ -137,16 +140,14 @@ func (a *adversary) startRewriting() {
 }
 
 func (a *adversary) intercept(from *node, message wire.Message, targets []*node) bool {
-	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		a.sim.checker.addBlock(proposal.Block) // it may be withheld, and yet be a parent
-	}
-	return slices.ContainsFunc(a.rewrites, func(apply rewrite) bool { return apply(a, from, message, targets) })
+	return a.isReplacedByLane(from, message) || slices.ContainsFunc(a.rewrites, func(apply rewrite) bool { return apply(a, from, message, targets) })
 }
 
-func (a *adversary) observeMessage(message wire.Message) {
+func (a *adversary) observeMessage(from *node, message wire.Message) {
 	if _, isHeartbeat := message.(*wire.Heartbeat); a.sim == nil || isHeartbeat {
 		return
 	}
+	a.ordering.observeMessage(from, message)
 	if len(a.recentMessages) < recentMessageCount {
 		a.recentMessages = append(a.recentMessages, message)
 	} else {

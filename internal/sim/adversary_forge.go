@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -22,6 +21,9 @@ var forgeries = []func(*adversary, *node){
 	(*adversary).sendDistantStatement,
 	(*adversary).sendFalseEvidence,
 	(*adversary).sendOldRequest,
+	(*adversary).sendForgedRequest,
+	(*adversary).sendInvalidManifestQC,
+	(*adversary).sendFetchRequests,
 	(*adversary).sendRejoin,
 	(*adversary).replayMessage,
 }
@@ -40,11 +42,7 @@ func (a *adversary) sign(byzantine *node, statement certificate.Statement) certi
 	request := signingRequest{byzantine.id, statement}
 	signed, found := a.signatures[request]
 	if !found {
-		key := byzantine.keys[0]
-		if member, isMember := a.findMembership(statement.Epoch).Find(byzantine.id); isMember {
-			key = a.sim.privateKeys[member.SigningKey]
-		}
-		signature := ed25519.Sign(key, statement.SigningBytes(a.sim.council.ID()))
+		signature := ed25519.Sign(a.findKey(byzantine, statement.Epoch), statement.SigningBytes(a.sim.council.ID()))
 		signed = certificate.SignedStatement{Statement: statement, Signer: byzantine.id, Signature: certificate.Signature(signature)}
 		a.signatures[request] = signed
 	}
@@ -77,12 +75,15 @@ func (a *adversary) chooseVote() (certificate.Statement, bool) {
 	return choose(a.sim, getLast(a.votes, choose(a.sim, 4, 4, 16, len(a.votes)))...), true
 }
 
-func (a *adversary) sendToSome(byzantine *node, message wire.Message) {
-	recipients := a.recipients
-	if recipients == nil {
-		recipients = drawSubset(a.sim, a.sim.nodes)
+func (a *adversary) chooseRecipients() []*node {
+	if a.recipients == nil {
+		return drawSubset(a.sim, a.sim.nodes)
 	}
-	a.sim.send(byzantine, message, recipients...)
+	return a.recipients
+}
+
+func (a *adversary) sendToSome(byzantine *node, message wire.Message) {
+	a.sim.send(byzantine, message, a.chooseRecipients()...)
 }
 
 // sendAssembledQC shows some members a QC that perhaps no honest member formed.
@@ -139,9 +140,11 @@ func (a *adversary) sendDistantStatement(byzantine *node) {
 		Kind:  certificate.KindPrepare + certificate.StatementKind(s.random.IntN(int(certificate.KindRejoin))),
 		Epoch: drawNear(status.Epoch), View: drawNear(status.View), Height: drawNear(status.Height), Hash: s.drawHash(),
 	})}
+	view := wire.ViewID{Epoch: statements[0].Epoch, View: statements[0].View}
 	a.sendToSome(byzantine, choose[wire.Message](s,
 		&wire.Votes{Votes: statements}, &wire.Gossip{Statements: statements}, &wire.ViewChange{Statement: statements[0]},
-		&wire.NewView{Statement: statements[0]}, &wire.Proposal{Vote: statements[0], Block: s.checker.getTip().Block},
+		&wire.NewView{Statement: statements[0]}, a.signCut(byzantine, wire.Cut{ViewID: view, Height: statements[0].Height, Time: s.getTrueTime()}),
+		&wire.Manifest{ViewID: view, Origin: choose(s, byzantine, choose(s, s.nodes...)).id, Sequence: drawNear(0)}, wire.NewBatch(view, certificate.MemberID(s.random.IntN(256)), nil),
 		&wire.BlockRequest{Hash: s.checker.getTip().hash, AboveHeight: drawNear(status.Height)},
 		&wire.RecoveryRequest{Epoch: drawNear(status.Epoch)},
 	))
@@ -168,11 +171,26 @@ func (a *adversary) sendFalseEvidence(byzantine *node) {
 	a.sendInput(byzantine, state.NewEvidenceInput(evidence))
 }
 
-func (a *adversary) sendOldRequest(byzantine *node) {
-	if len(a.sim.clients.requests) > 0 {
-		a.sendInput(byzantine, makeInput(choose(a.sim, a.sim.clients.requests...)))
-	}
+// makeForgedInput returns a new request without a valid signature.
+func (a *adversary) makeForgedInput() *state.Input {
+	s := a.sim
+	request := *s.createAction(choose(s, s.clients.engineers...))
+	s.clients.requests = s.clients.requests[:len(s.clients.requests)-1] // nobody sends the real one
+	request.Signature = certificate.Signature{}
+	return makeInput(&request)
 }
+
+// chooseOldInput returns a request that a client has sent, or a forged one if there is none.
+func (a *adversary) chooseOldInput() *state.Input {
+	if len(a.sim.clients.requests) == 0 {
+		return a.makeForgedInput()
+	}
+	return makeInput(choose(a.sim, a.sim.clients.requests...))
+}
+
+func (a *adversary) sendOldRequest(byzantine *node) { a.sendInput(byzantine, a.chooseOldInput()) }
+
+func (a *adversary) sendForgedRequest(byzantine *node) { a.sendInput(byzantine, a.makeForgedInput()) }
 
 // sendRejoin seals the epoch for no reason.
 func (a *adversary) sendRejoin(byzantine *node) {
@@ -181,44 +199,13 @@ func (a *adversary) sendRejoin(byzantine *node) {
 }
 
 func (a *adversary) sendInput(byzantine *node, input *state.Input) {
-	mode := choose(a.sim, wire.ForwardToLeader, wire.ForwardTimedBroadcast, wire.ForwardTimed)
-	a.sendToSome(byzantine, &mempool.Forward{Mode: mode, Inputs: []*state.Input{input}})
+	a.sendInputs(byzantine, choose(a.sim, routeInline, routeBatch, routeSelectiveBatch), []*state.Input{input}, a.chooseRecipients()...)
 }
 
 func (a *adversary) replayMessage(byzantine *node) {
 	if len(a.recentMessages) > 0 {
 		a.sendToSome(byzantine, choose(a.sim, a.recentMessages...))
 	}
-}
-
-// forgeProposal returns a Byzantine member's proposal of a child of parent that no replica built.
-func (a *adversary) forgeProposal(byzantine *node, view uint64, parent *knownBlock, blockTime certificate.Timestamp, entries ...[]byte) (*wire.Proposal, *knownBlock) {
-	return a.signProposal(byzantine, view, makeChildBlock(byzantine, parent, blockTime, entries))
-}
-
-func makeChildBlock(byzantine *node, parent *knownBlock, blockTime certificate.Timestamp, entries [][]byte) *certificate.Block {
-	frontier := parent.frontier
-	frontier.AppendEntries(entries)
-	return &certificate.Block{Entries: entries, Header: certificate.Header{
-		CouncilID: parent.CouncilID, MembershipHash: parent.NextMembershipHash, NextMembershipHash: parent.NextMembershipHash,
-		Epoch: parent.ChildEpoch(), Height: parent.Height + 1, Parent: parent.hash, Proposer: byzantine.id, Time: blockTime,
-		LogSize: frontier.Size(), Root: frontier.Root(),
-	}}
-}
-
-func (a *adversary) signProposal(byzantine *node, view uint64, block *certificate.Block) (*wire.Proposal, *knownBlock) {
-	vote := a.sign(byzantine, certificate.Statement{Kind: certificate.KindPrepare, Epoch: block.Epoch, View: view, Height: block.Height, Hash: block.Hash()})
-	return &wire.Proposal{Vote: vote, Block: block}, a.sim.checker.addBlock(block)
-}
-
-// buildProposal returns leader's valid proposal of a child of parent, using the committed state of reference.
-func (s *simulation) buildProposal(leader, reference *node, view uint64, parent *knownBlock, parentLayer *state.Layer, inputs ...*state.Input) (*wire.Proposal, *knownBlock, *state.Layer) {
-	blockTime := max(s.getTrueTime(), parent.Time+1)
-	layer, entries := reference.process.machine.Build(parentLayer, state.BlockContext{Epoch: parent.ChildEpoch(), Time: blockTime, FirstIndex: parent.LogSize}, inputs)
-	block := makeChildBlock(leader, parent, blockTime, entries)
-	block.Sealed = layer.Seals()
-	proposal, known := s.adversary.signProposal(leader, view, block)
-	return proposal, known, layer
 }
 
 // forgeNewView returns a new view for the same view as original from other view

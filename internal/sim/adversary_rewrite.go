@@ -13,15 +13,18 @@ import (
 // rewrites are the changes to what a Byzantine member's replica sends. The two that aim at
 // a fork are listed twice, to be drawn more often.
 var rewrites = []rewrite{
-	(*adversary).splitProposals, (*adversary).splitProposals,
+	(*adversary).splitCuts, (*adversary).splitCuts,
 	(*adversary).splitNewViews, (*adversary).splitNewViews,
 	(*adversary).splitVotes,
 	(*adversary).hideLock,
 	(*adversary).ignoreLock,
-	(*adversary).proposeInvalidBlocks,
+	(*adversary).sendInvalidCuts,
 	(*adversary).alterBlocks,
-	(*adversary).misrouteProposals,
-	(*adversary).withholdProposals,
+	(*adversary).scatterCuts,
+	(*adversary).splitManifests,
+	(*adversary).alterBatches,
+	(*adversary).forgeAcks,
+	(*adversary).withholdCuts,
 	(*adversary).withholdQCs,
 	(*adversary).withholdBundles,
 	(*adversary).forgeBundles,
@@ -36,29 +39,6 @@ func (a *adversary) listSecondHalf(targets []*node) []*node {
 	return filter(targets, func(target *node) bool { return !a.isInFirstHalf[target.index] })
 }
 
-// extendFork returns a proposal that continues the second chain of original's view.
-func (a *adversary) extendFork(from *node, original *wire.Proposal) *wire.Proposal {
-	key := certificate.Rank{Epoch: original.Vote.Epoch, View: original.Vote.View}
-	parent := a.forkHeads[key]
-	if parent == nil || parent.Height+4 < original.Block.Height || parent.Height > original.Block.Height+4 {
-		parent = a.sim.checker.blocks[original.Block.Parent]
-	}
-	var proposal *wire.Proposal
-	proposal, a.forkHeads[key] = a.forgeProposal(from, key.View, parent, max(parent.Time, original.Block.Time)+1)
-	return proposal
-}
-
-// splitProposals gives each half its own chain, with the Byzantine members' votes for it.
-func (a *adversary) splitProposals(from *node, message wire.Message, targets []*node) bool {
-	original, isProposal := message.(*wire.Proposal)
-	if isProposal {
-		fork := a.extendFork(from, original)
-		a.sendByHalf(from, original, fork, targets)
-		a.supportBlock(from, fork.Vote.Statement, a.listSecondHalf(targets))
-	}
-	return isProposal
-}
-
 // splitNewViews gives each half its own new view, and later the other one too.
 func (a *adversary) splitNewViews(from *node, message wire.Message, targets []*node) bool {
 	original, isNewView := message.(*wire.NewView)
@@ -71,11 +51,10 @@ func (a *adversary) splitNewViews(from *node, message wire.Message, targets []*n
 	a.sendLater(s.drawLogDuration(time.Millisecond, time.Second), from, choose(s, original, forged), s.nodes)
 
 	base := s.checker.blocks[forged.Statement.Hash]
-	proposal, head := a.forgeProposal(from, statement.View, base, max(base.Time+1, s.getTrueTime()))
-	a.forkHeads[certificate.Rank{Epoch: statement.Epoch, View: statement.View}] = head
-	s.send(from, proposal, a.listSecondHalf(targets)...)
+	view := wire.ViewID{Epoch: statement.Epoch, View: statement.View}
+	a.supportedViews[view] = from
+	s.send(from, a.signCut(from, wire.Cut{ViewID: view, Height: base.Height + 1, Time: s.getTrueTime()}), a.listSecondHalf(targets)...)
 	a.supportBlock(from, forged.Statement.Statement, targets)
-	a.supportBlock(from, proposal.Vote.Statement, a.listSecondHalf(targets))
 	return true
 }
 
@@ -117,76 +96,16 @@ func (a *adversary) ignoreLock(from *node, message wire.Message, targets []*node
 	return true
 }
 
-// proposeInvalidBlocks proposes a time far from every clock, or a request that is already ordered.
-func (a *adversary) proposeInvalidBlocks(from *node, message wire.Message, targets []*node) bool {
-	original, isProposal := message.(*wire.Proposal)
-	if !isProposal {
-		return false
-	}
-	s, parent := a.sim, a.sim.checker.blocks[original.Block.Parent]
-	blockTime := choose(s, parent.Time, parent.Time.Add(-time.Hour), parent.Time.Add(24*time.Hour), math.MaxInt64)
-	var entries [][]byte
-	if len(parent.Entries) > 0 && s.drawChance(0.7) {
-		if entry, err := certificate.ParseEntry(parent.Entries[0]); err == nil && entry.Kind == certificate.EntryRequest {
-			blockTime, entry.Time = original.Block.Time, original.Block.Time
-			entries = append(entries, entry.Encode())
-		}
-	}
-	proposal, block := a.forgeProposal(from, original.Vote.View, parent, blockTime, entries...)
-	block.isInvalid = true
-	s.send(from, proposal, targets...)
-	a.supportBlock(from, proposal.Vote.Statement, targets)
-	return true
-}
-
-func alterEntries(block *certificate.Block) *certificate.Block {
-	return &certificate.Block{Header: block.Header, Entries: append(slices.Clip(block.Entries), []byte("fake"))}
-}
-
-// alterBlocks pairs real headers with other entries.
+// alterBlocks pairs a real header with other entries.
 func (a *adversary) alterBlocks(from *node, message wire.Message, targets []*node) bool {
-	switch original := message.(type) {
-	case *wire.Proposal:
-		a.sendByHalf(from, original, &wire.Proposal{Vote: original.Vote, Block: alterEntries(original.Block)}, targets)
-	case *wire.Blocks:
-		blocks, index := slices.Clone(original.Blocks), a.sim.random.IntN(len(original.Blocks))
-		blocks[index] = alterEntries(blocks[index])
-		a.sim.send(from, &wire.Blocks{Blocks: blocks}, targets...)
-	default:
+	original, isBlocks := message.(*wire.Blocks)
+	if !isBlocks || len(original.Blocks) == 0 {
 		return false
 	}
+	blocks, index := slices.Clone(original.Blocks), a.sim.random.IntN(len(original.Blocks))
+	blocks[index] = &certificate.Block{Header: blocks[index].Header, Entries: append(slices.Clip(blocks[index].Entries), []byte("fake"))}
+	a.sim.send(from, &wire.Blocks{Blocks: blocks}, targets...)
 	return true
-}
-
-// misrouteProposals asks honest relays to forward the real block, a fork or other
-// entries, and sends it to random members whether or not they are listed as relayed.
-func (a *adversary) misrouteProposals(from *node, message wire.Message, _ []*node) bool {
-	original, isProposal := message.(*wire.Proposal)
-	if !isProposal {
-		return false
-	}
-	s, variants := a.sim, []*wire.Proposal{original, original, {Vote: original.Vote, Block: alterEntries(original.Block)}}
-	if original.Vote.Signer == from.id {
-		variants = append(variants, a.extendFork(from, original))
-	}
-	for _, target := range s.nodes {
-		proposal := *choose(s, variants...)
-		proposal.Relayed = nil
-		for _, member := range s.getMembership().Members() {
-			if s.drawChance(0.8) {
-				proposal.Relayed = append(proposal.Relayed, member.ID)
-			}
-		}
-		if s.drawChance(0.7) {
-			s.send(from, &proposal, target)
-		}
-	}
-	return true
-}
-
-func (*adversary) withholdProposals(_ *node, message wire.Message, _ []*node) bool {
-	_, isProposal := message.(*wire.Proposal)
-	return isProposal
 }
 
 // withholdQCs makes the Byzantine member a relay that passes nothing on.
@@ -229,17 +148,6 @@ func (a *adversary) delayMessages(from *node, message wire.Message, targets []*n
 	return !isHeartbeat
 }
 
-// censorRequests makes a leader commit a chain of empty blocks in place of its own.
-func (a *adversary) censorRequests(from *node, message wire.Message, targets []*node) bool {
-	original, isProposal := message.(*wire.Proposal)
-	if isProposal {
-		fork := a.extendFork(from, original)
-		a.sim.send(from, fork, a.sim.nodes...)
-		a.supportBlock(from, fork.Vote.Statement, targets)
-	}
-	return isProposal
-}
-
 // falsifyHeartbeats complains without cause, and claims false positions and delays.
 func (a *adversary) falsifyHeartbeats(from *node, message wire.Message, targets []*node) bool {
 	original, isHeartbeat := message.(*wire.Heartbeat)
@@ -253,6 +161,7 @@ func (a *adversary) falsifyHeartbeats(from *node, message wire.Message, targets 
 	if s.drawChance(0.3) {
 		forged.View, forged.Epoch = choose(s, 0, forged.View+1, math.MaxUint64), choose(s, forged.Epoch, forged.Epoch+1, 0)
 		forged.CommittedHeight, forged.PreparedHeight = choose[uint64](s, 0, math.MaxUint64), choose[uint64](s, 0, math.MaxUint64)
+		forged.CutHeight, forged.NextCutHash = choose[uint64](s, 0, math.MaxUint64), s.drawHash()
 		forged.SentAt = choose(s, forged.SentAt, math.MaxInt64)
 		forged.Route = choose(s, wire.Route{}, wire.Route{HasRelay: true, Relay: choose(s, s.nodes...).id})
 	}

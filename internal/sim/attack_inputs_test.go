@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // costliestShape is an action of nearly state.MaxActionCost.
@@ -66,9 +64,9 @@ func TestInputsThatExpireInTheQueueDoNotReplaceACorrectLeader(t *testing.T) {
 	r.repeatEvery(time.Second, func() {
 		if leader := r.getLeader(); leader.isHonest() {
 			expiring := r.makeRequestInputs(8, colluder, r.getTrueTime().Add(100*time.Millisecond-certificate.RequestWindow), shape)
-			r.send(r.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: expiring}, leader)
+			r.adversary.sendInputs(r.byzantine[0], routeBatch, expiring, leader)
 			r.scheduleAfter(300*time.Millisecond, func() {
-				r.send(r.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: r.makeRequestInputs(1, colluder, r.getTrueTime(), requestShape{})}, r.honest...)
+				r.adversary.sendInputs(r.byzantine[0], routeBatch, r.makeRequestInputs(1, colluder, r.getTrueTime(), requestShape{}), r.honest...)
 			})
 		}
 	})
@@ -91,7 +89,7 @@ func TestColludersCannotFillTheAdmissionBudget(t *testing.T) {
 	r.repeatEvery(70*time.Millisecond, func() {
 		for _, colluder := range r.clients.colluders {
 			if r.now > r.startedAt+400*time.Millisecond {
-				r.send(r.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: r.makeRequestInputs(1, colluder, r.getTrueTime().Add(-time.Minute), shape)}, r.getLeader())
+				r.adversary.sendInputs(r.byzantine[0], routeBatch, r.makeRequestInputs(1, colluder, r.getTrueTime().Add(-time.Minute), shape), r.getLeader())
 			}
 		}
 	})
@@ -120,7 +118,7 @@ func TestRejoinAtItsRateLimitDoesNotReplaceACorrectLeader(t *testing.T) {
 	ahead.wallOffset = 100 * time.Millisecond // clock.MaxSkew is 3 s
 	r.repeatEvery(10*time.Millisecond, func() {
 		rejoin := r.adversary.sign(sender, certificate.Statement{Kind: certificate.KindRejoin, Epoch: r.checker.getTip().ChildEpoch()})
-		r.send(sender, &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: []*state.Input{state.NewRejoinInput(rejoin)}}, ahead)
+		r.adversary.sendInputs(sender, routeBatch, []*state.Input{state.NewRejoinInput(rejoin)}, ahead)
 	})
 	r.requireScoresWithinBounds(t, 17*time.Second)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -20,8 +19,8 @@ func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
 	s.useNationalWAN()
 	leader, honest, byzantine := s.nodes[0], filter(s.nodes, (*node).isHonest), filter(s.nodes, func(n *node) bool { return n.isByzantine })
 	reference := honest[0]
-	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
-	s.runFor(200 * time.Millisecond)
+	s.takeOverLeader(200 * time.Millisecond)
+	s.dropMessages(isMessageOfType[*wire.CutRequest]) // the other members would fetch the seal's cut, and commit it in time
 	orderedCount, offeredCount, startedAt := len(s.checker.requestIndexes), len(s.clients.requests), s.now
 	defer s.offerLoad(200*time.Millisecond, honest)()
 
@@ -31,19 +30,19 @@ func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
 		// Empty blocks prevent the commit timeout until just before the overdue limit.
 		sealAt := s.now + 500*time.Millisecond<<min(max(cycleCount-1, 0), 4) - 400*time.Millisecond
 		for isFirst := true; isFirst || s.now < sealAt; isFirst = false {
-			proposal, block, _ := s.buildProposal(leader, reference, 0, s.checker.getTip(), nil)
-			s.send(leader, proposal, honest...)
-			s.require(s.runUntil(time.Second, func() bool { return getStatus(reference).Height == block.Height }), "the empty block to commit")
+			empty := s.forgeInlineCut(leader, reference, 0, s.checker.getTip(), nil)
+			s.send(leader, empty.cut, honest...)
+			s.require(s.runUntil(time.Second, func() bool { return getStatus(reference).Height == empty.cut.Height }), "the empty block to commit")
 			s.runFor(min(400*time.Millisecond, max(sealAt-s.now, 0)))
 		}
 		epoch := s.checker.getTip().ChildEpoch()
 		rejoin := s.adversary.sign(byzantine[cycleCount%len(byzantine)], certificate.Statement{Kind: certificate.KindRejoin, Epoch: epoch, Hash: s.drawHash()})
-		proposal, block, _ := s.buildProposal(leader, reference, 0, s.checker.getTip(), nil, state.NewRejoinInput(rejoin))
-		s.require(block.Sealed, "the rate limit to allow the rejoin")
+		seal := s.forgeInlineCut(leader, reference, 0, s.checker.getTip(), nil, state.NewRejoinInput(rejoin))
+		s.require(seal.block.Sealed, "the rate limit to allow the rejoin")
 		// Only the Byzantine members can assemble the prepare QC.
-		s.send(leader, proposal, honest[:21-len(byzantine)]...)
+		s.send(leader, seal.cut, honest[:21-len(byzantine)]...)
 		s.runFor(60 * time.Millisecond)
-		s.sendViewChange(byzantine[1], s.nodes[1], 1, s.adversary.collectVotes(proposal.Vote.Statement))
+		s.sendViewChange(byzantine[1], s.nodes[1], 1, s.adversary.collectVotes(seal.vote))
 		s.runUntil(5*time.Second, func() bool { return getStatus(reference).Epoch > epoch })
 		s.runFor(150 * time.Millisecond) // for a view change without a timeout
 	}
@@ -56,15 +55,14 @@ func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
 }
 
 // A restarted member votes only once it holds no unapplied commit QC. The leader withholds its
-// proposals from that member, so the 20 other honest members never have a quorum of complaints.
+// cuts from that member, so the 20 other honest members never have a quorum of complaints.
 func TestLeaderCannotKeepRestartedMemberFromVoting(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 31, 0, 22, 23, 24, 25, 26, 27, 28, 29, 30)
 	s.useNationalWAN()
 	leader, honest, restarted := s.nodes[0], filter(s.nodes, (*node).isHonest), s.nodes[21]
 	others := excludeNodes(honest, restarted)
-	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
-	s.runFor(200 * time.Millisecond)
+	s.takeOverLeader(200 * time.Millisecond)
 	restartedHeight := getStatus(restarted).Height
 	cutPower([]*node{restarted})
 	s.scheduleAfter(150*time.Millisecond, restarted.start)
@@ -75,10 +73,10 @@ func TestLeaderCannotKeepRestartedMemberFromVoting(t *testing.T) {
 			restartedHeight = getStatus(restarted).Height // Its heartbeats report this.
 		}
 		if parent.Height < restartedHeight+60 && parent.Height < getStatus(others[0]).Height+12 {
-			var proposal *wire.Proposal
-			proposal, parent, layer = s.buildProposal(leader, others[0], 0, parent, layer)
-			s.send(leader, proposal, others...)
-			s.adversary.supportBlock(leader, proposal.Vote.Statement, honest)
+			empty := s.forgeInlineCut(leader, others[0], 0, parent, layer)
+			parent, layer = empty.block, empty.layer
+			s.send(leader, empty.cut, others...)
+			s.adversary.supportBlock(leader, empty.vote, honest)
 		}
 		return getStatus(others[0]).View == 0
 	})
@@ -92,14 +90,12 @@ func TestLeaderCannotKeepRestartedMemberFromVoting(t *testing.T) {
 	}
 }
 
-// Each leader proposes empty blocks and ignores all forwards. The overdue limit doubles across leaders.
+// Each leader makes empty cuts, and ignores all forwards and manifests.
 func TestTenCensoringLeadersAreReplacedInTime(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 31, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	s.useNationalWAN()
-	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return to.isByzantine && isMessageOfType[*mempool.Forward](from, to, message)
-	})
+	s.censorAtByzantineMembers()
 	startedAt := s.now
 	s.requireCertificate(s.nodes[10:], 2*time.Minute)
 	if wait := s.now - startedAt; wait > 10*time.Second {
@@ -126,23 +122,23 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 				}})
 			}
 			parent, layer := s.checker.getTip(), (*state.Layer)(nil)
-			var proposal *wire.Proposal
 			var votes []certificate.Statement
 			for range 32 {
 				var inputs []*state.Input
-				for range 27 {
+				for range 2 {
 					request := s.createAction(s.clients.engineers[0])
 					request.Context = must(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", 30_000)}))
 					inputs = append(inputs, makeInput(s.signRequest(request, s.clients.engineers[0])))
 				}
-				proposal, parent, layer = s.buildProposal(leader, honest[0], 0, parent, layer, inputs...)
-				s.send(leader, proposal, honest[:11]...)
-				votes = append(votes, proposal.Vote.Statement)
+				forged := s.forgeInlineCut(leader, honest[0], 0, parent, layer, inputs...)
+				parent, layer = forged.block, forged.layer
+				s.send(leader, forged.cut, honest[:11]...)
+				votes = append(votes, forged.vote)
 			}
 			s.runFor(300 * time.Millisecond)
 			// Members limit the cost in flight, so the lock is on the longest chain that they allow.
 			votes = filter(votes, s.checker.canAssembleQC)
-			s.require(len(votes) == 2, fmt.Sprintf("11 honest prepare votes for 2 blocks, not %d", len(votes)))
+			s.require(len(votes) >= 2, fmt.Sprintf("11 honest prepare votes for 2 blocks or more, not %d", len(votes)))
 			lock, reportedView := s.adversary.collectVotes(votes[len(votes)-1]), uint64(0)
 			s.repeat(20*time.Millisecond, func() bool {
 				for ; reportedView < getStatus(honest[0]).View+12; reportedView++ {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // One request of a principal above its share is censored while its later requests are committed.
@@ -57,14 +56,14 @@ func TestProgressFillsBroadcastWindow(t *testing.T) {
 func (c *progressCase) censorBehindWithheldRequests(timeout time.Duration, createInput func(colluder principal) *state.Input) {
 	c.runFor(500 * time.Millisecond)
 	withheld := map[certificate.RequestKey]bool{}
-	c.isCensored = func(input *state.Input) bool { return withheld[input.Key()] }
+	c.attacker.isCensored = func(input *state.Input) bool { return withheld[input.Key()] }
 	for i, member := range c.honest {
 		input := createInput(c.clients.colluders[i%colluderCount])
 		withheld[input.Key()] = true
 		c.submitInputs(0, member.process, input)
 	}
 	c.runFor(500 * time.Millisecond)
-	c.isCensored = func(input *state.Input) bool {
+	c.attacker.isCensored = func(input *state.Input) bool {
 		return withheld[input.Key()] || !strings.HasPrefix(input.Principal(), colluderPrefix)
 	}
 	c.censorOneRequest(c.clients.engineers[1], true, timeout)
@@ -75,11 +74,11 @@ func (c *progressCase) censorBehindWithheldRequests(timeout time.Duration, creat
 func TestProgressOfEarlierIDs(t *testing.T) {
 	for name, strategy := range map[string]Strategy{
 		"followers": {Byzantine: "last", RequestRate: 50, Tactics: []Tactic{
-			{Action: "flood", From: "one", To: "leader", Variant: variantReversed, Mode: int(wire.ForwardTimed), IntervalMs: 20, Count: 200, PrincipalCount: 1},
-			{Action: "flood", From: "one", Mode: int(wire.ForwardTimedBroadcast), StartMs: 500, IntervalMs: 500, Count: 1, PrincipalCount: 1}}},
+			{Action: "flood", From: "one", To: "leader", Variant: variantReversed, Mode: int(routeBatch), IntervalMs: 20, Count: 200, PrincipalCount: 1},
+			{Action: "flood", From: "one", Mode: int(routeBatch), StartMs: 500, IntervalMs: 500, Count: 1, PrincipalCount: 1}}},
 		"followers_costly": {Byzantine: "last", RequestRate: 50, Tactics: []Tactic{
-			{Action: "flood", From: "one", To: "leader", Variant: variantReversed, Mode: int(wire.ForwardTimed), IntervalMs: 20, Count: 20, Size: 4000, PrincipalCount: 1},
-			{Action: "flood", From: "one", Mode: int(wire.ForwardTimedBroadcast), StartMs: 500, IntervalMs: 500, Count: 1, Size: 4000, PrincipalCount: 1}}},
+			{Action: "flood", From: "one", To: "leader", Variant: variantReversed, Mode: int(routeBatch), IntervalMs: 20, Count: 20, Size: 4000, PrincipalCount: 1},
+			{Action: "flood", From: "one", Mode: int(routeBatch), StartMs: 500, IntervalMs: 500, Count: 1, Size: 4000, PrincipalCount: 1}}},
 		"urgent_principal":   {RequestRate: 50},
 		"ordinary_principal": {RequestRate: 50, Tactics: []Tactic{{Action: actionSubmit, Variant: variantReversed, IntervalMs: 10, Count: 20, Size: 4000, PrincipalCount: 1}}},
 	} {
@@ -207,7 +206,7 @@ func TestProgressBunchedCommits(t *testing.T) {
 			c := startProgressCase(t, Strategy{Byzantine: "even", RequestRate: 2000, IsLoadSkewed: true})
 			leader, isSeen := c.getLeader(), map[certificate.RequestKey]bool{}
 			var backlog []*state.Input
-			c.isCensored = func(input *state.Input) bool {
+			c.attacker.isCensored = func(input *state.Input) bool {
 				if !isSeen[input.Key()] {
 					isSeen[input.Key()], backlog = true, append(backlog, input)
 				}
@@ -221,7 +220,7 @@ func TestProgressBunchedCommits(t *testing.T) {
 					batch = append(batch, c.createInput(colluder, requestShape{gateCount: 150}, false))
 				}
 				c.attacker.requestCount++
-				leader.process.post(0, func() { c.injectInputs(leader.process, c.honest[0], wire.ForwardTimed, batch) })
+				leader.process.post(0, func() { c.injectInputs(leader.process, batch) })
 			}
 			c.scheduleAfter(240*time.Millisecond, func() {
 				releaseBatch()

@@ -4,9 +4,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"github.com/bulwark-council/bulwark/internal/mempool"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // One Byzantine member puts the colluders' costliest requests in the leader's timed class, which is served first and by turns, not by cost.
@@ -17,7 +14,7 @@ func TestCostlyTimedForwardsDoNotReplaceACorrectLeader(t *testing.T) {
 	r.repeatEvery(70*time.Millisecond, func() {
 		for _, colluder := range r.clients.colluders {
 			inputs := r.makeRequestInputs(1, colluder, r.getTrueTime(), shape)
-			r.send(r.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: inputs}, r.getLeader())
+			r.adversary.sendInputs(r.byzantine[0], routeBatch, inputs, r.getLeader())
 		}
 	})
 	r.requireScoresWithinBounds(t, 4*time.Second)
@@ -33,8 +30,8 @@ func TestCheapInputBehindACostlyOneDoesNotReplaceACorrectLeader(t *testing.T) {
 		for i, colluder := range r.clients.colluders {
 			costly := r.makeRequestInputs(1, colluder, r.getTrueTime(), shape)
 			cheap := r.makeRequestInputs(1, colluder, r.getTrueTime().Add(time.Millisecond), requestShape{})
-			r.send(r.byzantine[i], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: costly}, r.getLeader())
-			r.send(r.byzantine[i], &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: cheap}, r.honest[1:]...)
+			r.adversary.sendInputs(r.byzantine[i], routeBatch, costly, r.getLeader())
+			r.adversary.sendInputs(r.byzantine[i], routeBatch, cheap, r.honest[1:]...)
 		}
 	})
 	r.requireScoresWithinBounds(t, 4*time.Second)

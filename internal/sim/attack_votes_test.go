@@ -42,7 +42,7 @@ func TestWithheldVotesDoNotReplaceCorrectLeaders(t *testing.T) {
 // The deciding commit votes arrive at around the moment at which the commit timeout expires.
 func TestTimeoutAtTheDecidingVoteKeepsTheBlock(t *testing.T) {
 	t.Parallel()
-	for delay := 1150 * time.Millisecond; delay <= 1350*time.Millisecond; delay += 4 * time.Millisecond {
+	for delay := 2900 * time.Millisecond; delay <= 3100*time.Millisecond; delay += 4 * time.Millisecond {
 		s := startScenario(t, 4)
 		releaseAt := s.now + delay
 		s.addRule(rule{getDelay: func(_, _ *node, message wire.Message) time.Duration {
@@ -51,26 +51,26 @@ func TestTimeoutAtTheDecidingVoteKeepsTheBlock(t *testing.T) {
 			}
 			return 0
 		}})
-		s.requireCertificate(s.nodes, 2*time.Second)
+		s.requireCertificate(s.nodes, delay+650*time.Millisecond)
 		s.runFor(500 * time.Millisecond)
 		s.requireCertificate(s.nodes, 300*time.Millisecond)
 	}
 }
 
-// A member that is not voting signs and resends no vote while proposals arrive.
+// A member that is not voting signs and resends no vote while cuts arrive.
 func TestSyncingMemberSendsNoVote(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 7)
 	defer s.offerLoad(5*time.Millisecond, s.nodes[:6])()
-	lagging, proposalCount := s.nodes[6], 0
+	lagging, cutCount := s.nodes[6], 0
 	cutPower(s.nodes[6:])
 	s.runFor(5 * time.Second)
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
 		if lagging.process == nil || lagging.process.replica == nil || lagging.process.isVoting() {
 			return false
 		}
-		if to == lagging && isMessageOfType[*wire.Proposal](from, to, message) {
-			proposalCount++
+		if to == lagging && isMessageOfType[*wire.Cut](from, to, message) {
+			cutCount++
 		}
 		if from == lagging && isMessageOfType[*wire.Votes](from, to, message) {
 			t.Errorf("%s sent a vote in the state %s", lagging, getStatus(lagging).State)
@@ -79,6 +79,6 @@ func TestSyncingMemberSendsNoVote(t *testing.T) {
 	})
 	lagging.start()
 	s.requireVoting(s.nodes, 5*time.Second)
-	s.require(proposalCount > 0 && s.result.Coverage[CounterBulkSync] > 0, "live proposals during a bulk catch-up")
+	s.require(cutCount > 0 && s.result.Coverage[CounterBulkSync] > 0, "live cuts during a bulk catch-up")
 	s.require(getStatus(lagging).Height+32 >= s.checker.getTip().Height, "the member to vote only near the tip")
 }

@@ -38,9 +38,9 @@ func serveClients(s *Strategy)    { s.ByzantineAPI = apiServe }
 func addColluders(s *Strategy)    { s.Tactics = append(s.Tactics, makeFlood(3000, 0, 3)...) }
 
 var (
-	muteLeaders = addAttack("first", Tactic{Action: "withhold", Messages: []string{"Proposal"}, When: whenByzantineLeader})
-	slowLeader  = addAttack("even", Tactic{Action: "delay", Messages: []string{"Proposal"}, DelayMs: 100, From: "leader"})
-	slowRelays  = addAttack("odd", Tactic{Action: "delay", Messages: []string{"Proposal", "PrepareQC", "CommitQC", "Bundle"}, DelayMs: 60})
+	muteLeaders = addAttack("first", Tactic{Action: "withhold", Messages: []string{"Cut"}, When: whenByzantineLeader})
+	slowLeader  = addAttack("even", Tactic{Action: "delay", Messages: []string{"Cut"}, DelayMs: 100, From: "leader"})
+	slowRelays  = addAttack("odd", Tactic{Action: "delay", Messages: []string{"PrepareQC", "CommitQC", "Bundle"}, DelayMs: 60})
 	memberFlood = addAttack("odd", Tactic{Action: "flood", Variant: variantForged, IntervalMs: 10, Count: 200})
 )
 

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
@@ -11,11 +13,14 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
+// invalidTimeOffset is far above the skew that members allow, and below what the adversary tries.
+const invalidTimeOffset = 30 * time.Minute
+
 // checker holds the invariants that span members. It computes quorums itself,
 // so that a bug in the production rule cannot hide in the check.
 type checker struct {
 	sim *simulation
-	// blocks holds every block sent whose entries match its header.
+	// blocks holds every block that a member has recorded, if its entries match its header.
 	blocks     map[certificate.Hash]*knownBlock
 	childCount map[certificate.Hash]int
 	// proposedSize is the bytes in blocks.
@@ -30,13 +35,17 @@ type checker struct {
 	convicted, rolledBack []certificate.MemberID
 	// lastCommit is the highest commit QC of an honest member.
 	lastCommit certificate.Rank
+	// cutHashes and preparedHashes hold the first cut and the first honest prepare vote of each height and view.
+	cutHashes, preparedHashes map[certificate.Rank]certificate.Hash
+	// forkedViews has the views with two cuts at one height.
+	forkedViews map[wire.ViewID]bool
 }
 
 type knownBlock struct {
 	*certificate.Block
 	hash     certificate.Hash
 	frontier merkle.Frontier
-	// isInvalid marks a block that the adversary built to break a rule.
+	// isInvalid marks a block with a forged request, or with a time that no clock of the run shows.
 	isInvalid bool
 }
 
@@ -56,6 +65,9 @@ func (c *checker) initialize(s *simulation) {
 	*c = checker{
 		sim: s, chain: []*knownBlock{genesis},
 		blocks:           map[certificate.Hash]*knownBlock{genesis.hash: genesis},
+		cutHashes:        make(map[certificate.Rank]certificate.Hash),
+		preparedHashes:   make(map[certificate.Rank]certificate.Hash),
+		forkedViews:      make(map[wire.ViewID]bool),
 		childCount:       make(map[certificate.Hash]int),
 		honestSignatures: make(map[certificate.Statement][]certificate.SignedStatement),
 		requestIndexes:   make(map[certificate.RequestKey]uint64),
@@ -85,8 +97,6 @@ func describeStatement(statement *certificate.Statement) string {
 // listStatements returns the signatures that message carries outside QCs and proofs.
 func listStatements(message wire.Message) []certificate.SignedStatement {
 	switch message := message.(type) {
-	case *wire.Proposal:
-		return []certificate.SignedStatement{message.Vote}
 	case *wire.Votes:
 		return message.Votes
 	case *wire.Bundle:
@@ -107,8 +117,8 @@ func listStatements(message wire.Message) []certificate.SignedStatement {
 
 // observeMessage checks a message at the moment when it is sent.
 func (c *checker) observeMessage(from *node, message wire.Message) {
-	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		c.addBlock(proposal.Block)
+	if cut, isCut := message.(*wire.Cut); isCut {
+		c.observeCut(cut)
 	}
 	if from.isByzantine {
 		return
@@ -162,6 +172,7 @@ func (c *checker) addBlock(block *certificate.Block) *knownBlock {
 	if added.frontier.AppendEntries(block.Entries); added.frontier.Root() != block.Root {
 		return nil
 	}
+	added.isInvalid = c.isInvalid(block)
 	c.blocks[added.hash] = added
 	c.proposedSize += block.EncodedSize()
 	c.childCount[block.Parent]++
@@ -171,6 +182,46 @@ func (c *checker) addBlock(block *certificate.Block) *knownBlock {
 	return added
 }
 
+// isInvalid finds what the adversary's cuts and batches try to get into a block. It forges with signatures of zeros.
+func (c *checker) isInvalid(block *certificate.Block) bool {
+	return c.isTimeInvalid(block) || slices.ContainsFunc(block.Entries, func(encoded []byte) bool {
+		summary, err := certificate.PeekEntry(encoded)
+		return err != nil || summary.Kind.HasRequest() && bytes.Contains(summary.Request, make([]byte, len(certificate.Signature{})))
+	})
+}
+
+// isTimeInvalid reports a time that is far from the true one, from the parent's and from every member's clock.
+func (c *checker) isTimeInvalid(block *certificate.Block) bool {
+	now := c.sim.getTrueTime()
+	isNear := func(reference certificate.Timestamp) bool {
+		return block.Time > reference.Add(-invalidTimeOffset) && block.Time < reference.Add(invalidTimeOffset)
+	}
+	return !isNear(now) && !isNear(c.blocks[block.Parent].Time) && !slices.ContainsFunc(c.sim.nodes, func(member *node) bool { return isNear(now.Add(member.wallOffset)) })
+}
+
+func (c *checker) observeCut(cut *wire.Cut) {
+	rank, hash := certificate.Rank{Epoch: cut.Epoch, View: cut.View, Height: cut.Height}, cut.Hash()
+	if first, found := c.cutHashes[rank]; !found {
+		c.cutHashes[rank] = hash
+	} else if first != hash {
+		c.forkedViews[cut.ViewID] = true
+	}
+}
+
+// checkAgreement checks that honest members build one block from one cut, whatever each has verified, committed or fetched.
+func (c *checker) checkAgreement(voter *node, vote *certificate.Statement) {
+	first, found := c.preparedHashes[vote.Rank()]
+	if !found {
+		c.preparedHashes[vote.Rank()] = vote.Hash
+		return
+	}
+	isSameParent := c.blocks[first].Parent == c.blocks[vote.Hash].Parent
+	isForked := c.forkedViews[wire.ViewID{Epoch: vote.Epoch, View: vote.View}] || c.cutHashes[vote.Rank()] == certificate.Hash{}
+	if first != vote.Hash && isSameParent && !isForked {
+		c.sim.reportViolation(ViolationDivergence, "%s signed %s, but another member built %.8s from the same cut", voter, describeStatement(vote), first)
+	}
+}
+
 func (c *checker) checkVote(voter *node, vote *certificate.Statement) {
 	block := c.blocks[vote.Hash]
 	if block == nil || block.isInvalid || block.Height != vote.Height || block.Epoch != vote.Epoch {
@@ -178,6 +229,8 @@ func (c *checker) checkVote(voter *node, vote *certificate.Statement) {
 		return
 	}
 	if vote.Kind != certificate.KindCommit {
+		c.checkAgreement(voter, vote)
+		c.sim.adversary.supportVote(voter, *vote)
 		return
 	}
 	prepare := *vote
@@ -209,6 +262,9 @@ func (c *checker) extendChain(block *knownBlock) {
 	}
 	c.chain = append(c.chain, block)
 	c.sim.count(CounterBlock)
+	if block.Sealed {
+		c.sim.count(CounterSeal)
+	}
 	if block.NextMembershipHash != block.MembershipHash {
 		c.sim.count(CounterMembershipChange)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -46,7 +45,7 @@ const (
 )
 
 // processor is the CPU of an honest member: its consensus goroutine, and the cores
-// on which its readers and its preverifier verify signatures.
+// on which its readers and its workers verify signatures.
 type processor struct {
 	events []func()
 	// busyUntil ends the last turn of the consensus goroutine.
@@ -54,8 +53,8 @@ type processor struct {
 	isTurnScheduled bool
 
 	coresBusyUntil [workerCoreCount]time.Duration
-	// preverifications holds the queued work, of which the first is running.
-	preverifications []*certificate.Block
+	workers        [workerKindCount]workerPool
+	lastSentCut    certificate.Rank
 }
 
 // measureCost runs work and returns the CPU time charged during it. The simulated time
@@ -107,17 +106,26 @@ func (p *process) chargeExecution(inputs []*state.Input) {
 	p.sim.chargeCost(blockCost + min(cost, unitCost*state.MaxBlockCost))
 }
 
-func countInputs(message wire.Message) int {
-	if forward, isForward := message.(*mempool.Forward); isForward {
-		return len(forward.Inputs)
+func countInputs(message wire.Message) (count int) {
+	switch message := message.(type) {
+	case *wire.Forward:
+		return len(message.Inputs)
+	case *wire.Batch:
+		return len(message.Inputs)
+	case *wire.Cut:
+		for _, group := range message.Inline {
+			count += len(group.Inputs)
+		}
 	}
-	return 0
+	return count
 }
 
-// chargeMessage charges the consensus goroutine for a message that it receives.
+// chargeMessage charges the consensus goroutine for a message that it receives. It hashes a cut, and parses no input.
 func (p *process) chargeMessage(message wire.Message) {
-	p.sim.chargeCost(itemCost * time.Duration(countInputs(message)+len(listStatements(message))))
-	p.node.chargeHostCost(inputCost * time.Duration(countInputs(message)))
+	p.sim.chargeCost(itemCost * time.Duration(len(listStatements(message))))
+	if _, isCut := message.(*wire.Cut); isCut {
+		p.sim.chargeCost(2 * byteCost * time.Duration(wire.EstimateSize(message)))
+	}
 }
 
 // queueEvent passes handler to the consensus goroutine.
@@ -158,26 +166,60 @@ func (p *process) runTurn() {
 	}
 }
 
-func (p *process) queuePreverification(block *certificate.Block) {
-	p.cpu.preverifications = append(p.cpu.preverifications, block)
-	if len(p.cpu.preverifications) == 1 {
-		p.sim.scheduleAfter(0, p.runPreverifier)
-	}
+// workerKind selects a group of a member's goroutines.
+type workerKind int
+
+const (
+	preverifiers workerKind = iota
+	jobWorkers
+	workerKindCount
+)
+
+// workerCounts are those of package member.
+var workerCounts = [workerKindCount]int{preverifiers: 1, jobWorkers: 2}
+
+// backgroundWork is a task outside the consensus goroutine.
+type backgroundWork struct {
+	// run returns the time that the work takes in a run without CPU times.
+	run    func() time.Duration
+	finish func()
 }
 
-func (p *process) runPreverifier() {
-	s, cpu := p.sim, p.cpu
-	block, pausedBefore := cpu.preverifications[0], p.pausedTotal
-	var body *state.Body
-	cost := s.measureCost(func() {
-		body = p.machine.Preverify(block.Entries)
-		p.node.chargeHostCost(inputCost * time.Duration(len(block.Entries)))
+type workerPool struct {
+	queue     []backgroundWork
+	busyCount int
+}
+
+func (p *process) queueWork(kind workerKind, work backgroundWork) {
+	pool := &p.cpu.workers[kind]
+	pool.queue = append(pool.queue, work)
+	p.sim.scheduleAfter(0, func() { p.runWorker(kind) })
+}
+
+func (p *process) runWorker(kind workerKind) {
+	pool := &p.cpu.workers[kind]
+	if len(pool.queue) == 0 || pool.busyCount == workerCounts[kind] {
+		return
+	}
+	work := pool.queue[0]
+	pool.queue = pool.queue[1:]
+	pool.busyCount++
+	p.runTask(p.sim.measureCost(func() { work.run() }), func() {
+		pool.busyCount--
+		p.handleEvent(work.finish)
+		p.runWorker(kind)
 	})
-	p.runTask(cost, func(duration time.Duration) {
-		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration+p.pausedTotal-pausedBefore) })
-		cpu.preverifications = cpu.preverifications[1:]
-		if len(cpu.preverifications) > 0 {
-			p.runPreverifier()
+}
+
+// chargeSignature charges for the signature of an acknowledgement, or of a leader's new cut.
+func (p *process) chargeSignature(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Ack:
+		p.sim.chargeCost(signCost)
+	case *wire.Cut:
+		if rank := (certificate.Rank{Epoch: message.Epoch, View: message.View, Height: message.Height}); p.cpu != nil && rank.Compare(p.cpu.lastSentCut) > 0 {
+			p.cpu.lastSentCut = rank
+			p.sim.chargeCost(signCost)
 		}
-	})
+	}
 }

@@ -24,7 +24,8 @@
 //   - Membership: key rotation; adding, removing or replacing a member.
 //   - Twins: two machines with one member's key, on opposite sides of a changing partition.
 //   - Byzantine members: one adversary sees every message, and withholds, forges,
-//     replays or equivocates in any message that their keys can sign.
+//     replays or equivocates in any message that their keys can sign. It gets
+//     QCs for its own batches, and signs its own cuts.
 //
 // If no honest peer that answers had seen a rolled-back member's later signatures,
 // that member cannot know of its loss. It then counts among the f faults, and the run as an
@@ -32,14 +33,15 @@
 //
 // # Checks
 //
-// The checker sees every message when it is sent. It treats a block as
+// The checker sees every message when it is sent, and every block when a member records it. It treats a block as
 // committed as soon as the honest commit votes sent for it, together with the
 // Byzantine members' keys, would make a quorum, whether or not anyone assembles that QC.
 // Each [ViolationKind] names one check:
 //
 //   - fork: certificates can exist for two blocks at one height.
 //   - invalid commit, invalid vote, invalid new view: an honest member accepted an
-//     invalid block, QC or new view.
+//     invalid block, QC or new view. A block with a forged request is invalid.
+//   - divergent block: two honest members built different blocks from one parent and one cut.
 //   - duplicate request: a request has two entries, or a retry got another index.
 //   - honest equivocation, honest member convicted: an honest member signed
 //     conflicting statements, or the log says so.
@@ -72,20 +74,22 @@
 //	{"version": 1, "seed": 1, "member_count": 31, "byzantine": "first",
 //	 "request_rate": 2000, "link_megabits": 1000, "duration_ms": 3000,
 //	 "tactics": [{"action": "censor", "delay_ms": 200},
-//	   {"action": "withhold", "to": "last_f", "messages": ["Proposal"], "start_ms": 500}]}
+//	   {"action": "withhold", "to": "last_f", "messages": ["Cut"], "start_ms": 500}]}
 //
 // An unknown value gets an error that lists the valid ones. The actions are:
 //
 //   - withhold, delay, replay: drops, delays or repeats the listed messages.
-//   - censor: drops or delays the forwarded requests of count principals, or of all.
+//   - censor: drops or delays the inline requests of count principals, or of all, and the QCs of their manifests.
+//     Mode 1 affects only inline requests, and mode 2 also a QC from its origin.
 //   - falsify: changes a field of heartbeats.
 //   - complain: complains without cause, or with the variant never not at all.
 //   - split, forge: equivocates or forges as in a safety run, by variant.
 //   - report_lock: sends view changes for the next count views, with the highest lock or none.
 //   - seal: rejoins without need.
 //   - disconnect: closes connections.
-//   - propose: proposes a chain of up to 48 uncommitted blocks.
-//   - pad, flood, submit: sends count inputs to the leader, to peers or to the API.
+//   - propose: signs up to 48 uncommitted cuts, each with count inline inputs of its own.
+//   - pad, submit: sends count inputs to the leader, or to the API.
+//   - flood: sends count inputs inline, or with mode 1 gets a QC for their batches, which mode 2 sends to a bare quorum.
 //
 // In a stress run the members of a site share 4 cores for every 3, unless the [Stress] has member_cores. TestStability
 // runs the known overloads, and takes -stress-members 31. [Search] runs each action

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -41,8 +40,9 @@ func (s *simulation) injectMessageLoss() bool {
 func (s *simulation) injectSelectiveLoss() bool {
 	isTarget := makeNodeSet(drawSubset(s, s.nodes))
 	samples := shuffle(s, []wire.Message{
-		&wire.Heartbeat{}, &wire.Proposal{}, &wire.Votes{}, &wire.QC{}, &wire.ViewChange{},
-		&wire.NewView{}, &wire.Blocks{}, &mempool.Forward{}, &wire.RecoveryReply{}, &wire.Bundle{},
+		&wire.Heartbeat{}, &wire.Cut{}, &wire.Votes{}, &wire.QC{}, &wire.ViewChange{},
+		&wire.NewView{}, &wire.Blocks{}, &wire.Forward{}, &wire.RecoveryReply{}, &wire.Bundle{},
+		&wire.Manifest{}, &wire.Batch{}, &wire.Ack{}, &wire.ManifestQC{}, &wire.CutRequest{},
 	})[:1+s.random.IntN(3)]
 	s.undoLater(s.dropMessages(func(_, to *node, message wire.Message) bool {
 		return isTarget[to.index] && slices.ContainsFunc(samples, func(sample wire.Message) bool { return reflect.TypeOf(sample) == reflect.TypeOf(message) })

@@ -59,6 +59,6 @@ func (s *simulation) injectLongPause() bool {
 
 // pauseFor pauses the process. A verification in flight includes duration in the time that it reports.
 func (p *process) pauseFor(duration time.Duration) {
-	p.isPaused, p.pausedTotal = true, p.pausedTotal+duration
+	p.isPaused = true
 	p.sim.scheduleAfter(duration, p.resume)
 }

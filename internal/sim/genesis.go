@@ -62,7 +62,7 @@ func (s *simulation) createCouncil(engineerCount, colluderCount int, snapshotPer
 		snapshotPeriod = choose(s, 5*time.Second, 10*time.Minute)
 	}
 	s.genesisEntries = must(state.BuildGenesisEntries(state.GenesisSpec{
-		Time: genesisTime, Changes: changes, SnapshotPeriod: snapshotPeriod,
+		Time: genesisTime, Changes: changes, SnapshotPeriod: snapshotPeriod, Rules: s.config.rules,
 	}))
 	var frontier merkle.Frontier
 	frontier.AppendEntries(s.genesisEntries)

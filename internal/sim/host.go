@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 const (
@@ -10,7 +12,7 @@ const (
 	coresPerThreeMembers = 4
 	// timeSlice is how long a task keeps a core while others wait.
 	timeSlice = 2 * time.Millisecond
-	// inputCost is for each goroutine of a member on a host that handles a submitted or forwarded input.
+	// inputCost is for each goroutine of a member on a host that handles a submitted input or a fetched entry.
 	inputCost = 2 * time.Microsecond
 	// socketWriteCost covers TLS and the system call for one frame of a member on a host.
 	socketWriteCost = 10 * time.Microsecond
@@ -83,13 +85,12 @@ func (n *node) chargeHostCost(cost time.Duration) {
 }
 
 // runTask calls finish after work of the given cost, on a goroutine other than the consensus goroutine.
-func (p *process) runTask(cost time.Duration, finish func(duration time.Duration)) {
-	s, startedAt := p.sim, p.sim.now
-	report := func() { finish(s.now - startedAt) }
+func (p *process) runTask(cost time.Duration, finish func()) {
+	s := p.sim
 	if host := p.node.host; host != nil {
-		host.runTask(cost, report)
+		host.runTask(cost, finish)
 	} else {
-		s.scheduleAt(reserveEarliestCore(p.cpu.coresBusyUntil[:], s.now, cost), report)
+		s.scheduleAt(reserveEarliestCore(p.cpu.coresBusyUntil[:], s.now, cost), finish)
 	}
 }
 
@@ -108,8 +109,10 @@ func (p *process) measureTurn(turn func()) time.Duration {
 // reserveReadTime returns when a reader has decoded frame, which arrives now.
 func (p *process) reserveReadTime(frame delivery) time.Duration {
 	cost := frameCost + byteCost*time.Duration(len(frame.frame))
+	if _, isBatch := frame.message.(*wire.Batch); isBatch {
+		cost += 2 * byteCost * time.Duration(len(frame.frame)) // for its ID
+	}
 	if host := p.node.host; host != nil {
-		cost += inputCost * time.Duration(countInputs(frame.message))
 		return reserveEarliestCore(host.coresBusyUntil, p.sim.now, host.scaleCost(cost))
 	}
 	return p.sim.now + cost

@@ -11,6 +11,9 @@ import (
 func startLivenessRun(t *testing.T, strategy *Strategy) *livenessRun {
 	t.Helper()
 	r := newLivenessRun(strategy, Trace{})
+	if *isStressTraced {
+		r.config.Trace = t.Output()
+	}
 	r.startCouncil()
 	r.startAttack()
 	addCleanup(t, func() {

@@ -30,6 +30,9 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		}
 	}
 	s.tracef("%s %s", h.node, line)
+	if isPenalty && h.node.isHonest() {
+		s.count(CounterPenalty)
+	}
 	if penalized != nil && penalized.isHonest() && h.node.isHonest() {
 		s.reportViolation(ViolationFalsePenalty, "%s: %s", h.node, line)
 	}

@@ -166,7 +166,7 @@ func (g generator) redrawField(t *Tactic, name string) {
 func (g generator) drawMessageKinds() (kinds []string) {
 	probability := pickOption(g, 0, 0.15, 0.3, 0.8)
 	for _, kind := range messageKinds {
-		if g.Float64() < probability || probability > 0 && (kind == "Proposal" || kind == "Votes") && g.IntN(3) == 0 {
+		if g.Float64() < probability || probability > 0 && (kind == "Cut" || kind == "Votes") && g.IntN(3) == 0 {
 			kinds = append(kinds, kind)
 		}
 	}

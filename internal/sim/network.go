@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -152,7 +151,7 @@ func (s *simulation) send(from *node, message wire.Message, targets ...*node) {
 	var sendTime [8]byte
 	binary.BigEndian.PutUint64(sendTime[:], uint64(s.now))
 	s.result.Digest = crc32.Update(crc32.Update(s.result.Digest, crc32.IEEETable, sendTime[:]), crc32.IEEETable, frame)
-	decoded, err := mempool.DecodeMessage(frame)
+	decoded, err := wire.Decode(frame)
 	if err != nil {
 		if from.isHonest() {
 			s.reportViolation(ViolationMemberFailure, "%s sent a message that does not decode: %v", from, err)
@@ -160,7 +159,7 @@ func (s *simulation) send(from *node, message wire.Message, targets ...*node) {
 		return
 	}
 	s.checker.observeMessage(from, decoded)
-	s.adversary.observeMessage(decoded)
+	s.adversary.observeMessage(from, decoded)
 	for _, to := range targets {
 		if !s.isConnected(from, to) {
 			continue
@@ -203,17 +202,49 @@ func (p *process) receiveMessage(received delivery) {
 	if s.config.TraceMessages {
 		s.tracef("%s -> %s %s", from, p.node, describeMessage(message))
 	}
-	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		if from.isHonest() && from.id != proposal.Vote.Signer {
-			s.count(CounterRelayedProposal)
-		}
-	}
+	p.countDelivery(from, message)
 	p.observeDelivery(from, message, received.witnessed)
-	if p.node.isByzantine && s.adversary.receive != nil {
+	switch {
+	case p.node.isByzantine && s.adversary.receiveForLane(p.node, from, message):
+	case p.node.isByzantine && s.adversary.receive != nil:
 		s.adversary.receive(p, from, message)
-	} else {
+	default:
 		p.replica.Receive(p.readClocks(), from.id, message)
 	}
+}
+
+// countDelivery counts the routes by which inputs reach an honest member.
+func (p *process) countDelivery(from *node, message wire.Message) {
+	s := p.sim
+	if p.node.isByzantine {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.Batch:
+		if from.id != message.Origin {
+			s.count(CounterFetchedBatch)
+		}
+	case *wire.Cut:
+		if from.isHonest() && !s.isLivenessRun && from.id != p.replica.Status().Leader {
+			s.count(CounterRepairedCut)
+		}
+		if len(message.Inline) > 0 {
+			s.count(CounterInlineInput)
+		}
+		named := filter(message.Entries, func(entry wire.Entry) bool { return !entry.IsEmpty() })
+		if len(named) > 0 {
+			s.count(CounterManifest)
+		}
+		if slices.ContainsFunc(named, func(entry wire.Entry) bool {
+			return int(entry.Origin) < len(s.nodes) && s.nodes[entry.Origin].isByzantine
+		}) {
+			s.count(CounterByzantineManifest)
+		}
+	}
+}
+
+func describeManifest(manifest *wire.Manifest) string {
+	return fmt.Sprintf(" view=%d origin=m%d sequence=%d batches=%d size=%d", manifest.View, manifest.Origin, manifest.Sequence, len(manifest.Batches), manifest.GetSize())
 }
 
 func describeMessage(message wire.Message) string {
@@ -224,8 +255,19 @@ func describeMessage(message wire.Message) string {
 			message.State, message.Epoch, message.View, message.TargetView, message.HasBase, message.CommittedHeight, message.PreparedHeight)
 	case *wire.QC:
 		return description + " " + describeStatement(&message.Statement)
-	case *mempool.Forward:
-		return fmt.Sprintf("%s mode=%d count=%d", description, message.Mode, len(message.Inputs))
+	case *wire.Forward, *wire.Batch:
+		return fmt.Sprintf("%s count=%d", description, countInputs(message))
+	case *wire.Manifest:
+		return description + describeManifest(message)
+	case *wire.ManifestQC:
+		return description + describeManifest(&message.Manifest)
+	case *wire.Cut:
+		description += fmt.Sprintf(" epoch=%d view=%d height=%d inline=%d", message.Epoch, message.View, message.Height, countInputs(message))
+		for _, entry := range message.Entries {
+			description += fmt.Sprintf(" m%d=%d", entry.Origin, entry.Sequence)
+		}
+	case *wire.CutRequest:
+		return fmt.Sprintf("%s above=%d demanded=%d", description, message.AboveHeight, message.DemandedHeight)
 	}
 	for _, statement := range listStatements(message) {
 		description += fmt.Sprintf(" [m%d %s]", statement.Signer, describeStatement(&statement.Statement))

@@ -38,8 +38,9 @@ type node struct {
 	fsyncDelay time.Duration
 	// No fsync of the WAL ends before walStalledUntil, and none of the log store before storeStalledUntil.
 	walStalledUntil, storeStalledUntil time.Duration
-	// entryDelay is how long the verifier takes for each entry of a block. It gives the council a capacity.
-	entryDelay time.Duration
+	// entryDelay is how long the verifier takes for each input of a block. It gives the council a capacity.
+	// changeSetDelay is how long it takes for a change set.
+	entryDelay, changeSetDelay time.Duration
 	// wallOffset is the error of the wall clock. Both clocks gain driftPPM.
 	wallOffset time.Duration
 	driftPPM   time.Duration

@@ -65,23 +65,6 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 	})
 }
 
-// expectLongWait is an expected failure of a small progress case that runAttack completes. Its other scores must meet their bounds.
-func expectLongWait(t *testing.T, strategy Strategy, runAttack func(*progressCase)) {
-	t.Helper()
-	t.Parallel()
-	expectFailureAtSomeSeed(t, waitUnderOneLeader.reason, *stressSeed, func(seed uint64) error {
-		c := newSmallProgressCase(t, strategy, seed)
-		runAttack(c)
-		c.scoreWaitingCalls()
-		err := waitUnderOneLeader.findIn(&c.outcome)
-		if err != nil {
-			delete(c.outcome.Scores, waitUnderOneLeader.class)
-		}
-		c.checkScores()
-		return err
-	})
-}
-
 // Each file is a strategy that breaks a bound. Once it is fixed, move it to testdata/strategies.
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -24,7 +23,7 @@ func (s scenario) mutateMessage(byzantine *node, message wire.Message, mutation 
 	} else {
 		rest[0] += mutation[1]
 	}
-	mutated, err := mempool.DecodeMessage(frame)
+	mutated, err := wire.Decode(frame)
 	if err != nil {
 		return nil
 	}
@@ -34,14 +33,8 @@ func (s scenario) mutateMessage(byzantine *node, message wire.Message, mutation 
 		}
 	}
 	switch mutated := mutated.(type) {
-	case *wire.Proposal:
-		if block, parent := mutated.Block, s.checker.blocks[mutated.Block.Parent]; parent != nil && mutation[1]%4 != 0 {
-			frontier := parent.frontier
-			frontier.AppendEntries(block.Entries)
-			block.Root, block.LogSize = frontier.Root(), frontier.Size()
-		}
-		mutated.Vote.Hash = mutated.Block.Hash()
-		resign(&mutated.Vote)
+	case *wire.Cut:
+		return s.adversary.signCut(byzantine, *mutated)
 	case *wire.Votes:
 		for i := range mutated.Votes {
 			resign(&mutated.Votes[i])

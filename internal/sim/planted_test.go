@@ -31,12 +31,15 @@ type plantedBug struct {
 
 // scenariosByBug names the scenario test that must fail for each bug which random seeds rarely or never expose.
 var scenariosByBug = map[string]string{
-	"two new views in one view":    "TestSecondNewViewOfAViewIsIgnored",
-	"no retransmission":            "TestLostVotesAndProposalsAreResent",
-	"no wait for recovery replies": "TestRolledBackMemberWaitsForRecoveryReplies",
-	"no fence":                     "TestRolledBackMemberSignsNoSecondVoteInAWholeWindow",
-	"fence one too low":            "TestRolledBackMemberSignsNoSecondVoteInAWholeWindow",
-	"every process is the first":   "TestImageFromBeforeTheFirstStartHasAFence",
+	"two new views in one view":                   "TestSecondNewViewOfAViewIsIgnored",
+	"builder that skips signatures":               "TestForgeryUnderAKeyThatIsBeingRegisteredIsNotOrdered",
+	"builder that orders an unsafe denial":        "TestByzantineOriginCannotOrderADenialThatApproves",
+	"block that depends on the builder's commits": "TestOrderingAttacksStayWithinTheBounds",
+	"no retransmission":                           "TestLostVotesAndCutsAreResent",
+	"no wait for recovery replies":                "TestRolledBackMemberWaitsForRecoveryReplies",
+	"no fence":                                    "TestRolledBackMemberSignsNoSecondVoteInAWholeWindow",
+	"fence one below the window of cuts":          "TestRolledBackMemberSignsNoSecondVoteInAWholeWindow",
+	"every process is the first":                  "TestImageFromBeforeTheFirstStartHasAFence",
 }
 
 var plantedBugs = []plantedBug{
@@ -76,12 +79,21 @@ var plantedBugs = []plantedBug{
 	{"no fence", []edit{
 		{"internal/consensus/fence.go", "if r.isViewUnused(view) {", "if true {"},
 	}, []ViolationKind{ViolationEquivocation}},
-	{"fence one too low", []edit{
-		{"internal/consensus/fence.go", "sealHeight) + VoteWindow", "sealHeight) + VoteWindow - 1"},
+	{"fence one below the window of cuts", []edit{
+		{"internal/consensus/fence.go", "sealHeight) + VoteWindow", "sealHeight) + 11"},
 	}, []ViolationKind{ViolationEquivocation}},
 	{"every process is the first", []edit{
 		{"internal/signer/position.go", "isRecorded && firstNonce == nonce", "isRecorded || firstNonce == nonce"},
 	}, []ViolationKind{ViolationEquivocation}},
+	{"builder that skips signatures", []edit{
+		{"internal/state/selection.go", "err := s.base.authenticateInput(input)", "input.isAuthentic.Store(true)\n\tvar err error"},
+	}, []ViolationKind{ViolationInvalidVote}},
+	{"builder that orders an unsafe denial", []edit{
+		{"internal/state/selection_build.go", " && b.checkDenialIsSafe(input) == nil", ""},
+	}, nil},
+	{"block that depends on the builder's commits", []edit{
+		{"internal/state/selection.go", "return false, index < s.committed.logSize", "return index >= s.committed.logSize, index < s.committed.logSize"},
+	}, []ViolationKind{ViolationDivergence}},
 	{"no retransmission", []edit{
 		{"internal/replica/heartbeat.go", "r.repairPeers()", ""},
 	}, nil},

@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -50,8 +51,6 @@ type process struct {
 	advanceAt time.Duration
 	isPaused  bool
 	backlog   []func()
-	// pausedTotal adds up the durations of pauseFor.
-	pausedTotal time.Duration
 	// connections holds, by member ID, the peer's process as last reported to the replica.
 	connections [MaxMemberCount + 1]*process
 	history     processHistory
@@ -71,7 +70,7 @@ func (p *process) open() (err error) {
 		return err
 	}
 	p.ledger, err = ledger.Open(node.disk, dataPath, s.council, s.genesisEntries, ledger.Options{
-		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution, IsSynchronous: true}, Logger: logger,
+		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution}, Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -167,6 +166,9 @@ func (p *process) advance() {
 	}
 	p.checkSigner()
 	if batch != nil {
+		for _, block := range batch.Blocks() {
+			p.sim.checker.addBlock(block)
+		}
 		p.sim.chargeCost(signCost * time.Duration(len(batch.Votes())))
 		delay := p.sim.drawDuration(0, p.node.fsyncDelay) + max(p.node.walStalledUntil-p.sim.now, 0)
 		p.post(delay, func() { p.writeBatch(batch, delay) })
@@ -222,6 +224,7 @@ func (p *process) Multicast(to []certificate.MemberID, message wire.Message) {
 func (p *process) Broadcast(message wire.Message) { p.transmit(message, p.sim.nodes) }
 
 func (p *process) transmit(message wire.Message, targets []*node) {
+	p.chargeSignature(message)
 	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
 		p.route = heartbeat.Route
 	}
@@ -243,31 +246,40 @@ func (p *process) SendSeal(to certificate.MemberID, epoch uint64) {
 // StartPreverify implements replica.Host. The results can come in any order.
 func (p *process) StartPreverify(block *certificate.Block) {
 	p.sim.count(CounterPreverifiedBlock)
-	if p.cpu != nil {
-		p.queuePreverification(block)
-		return
-	}
-	duration, pausedBefore := time.Duration(len(block.Entries))*p.node.entryDelay, p.pausedTotal
-	p.verifiedAt = max(p.verifiedAt, p.sim.now) + duration
-	p.post(p.verifiedAt-p.sim.now+p.sim.drawDuration(0, p.node.fsyncDelay), func() {
-		p.replica.FinishPreverify(p.readClocks(), block, p.machine.Preverify(block.Entries), duration+p.pausedTotal-pausedBefore)
+	var body *state.Body
+	p.startWork(preverifiers, backgroundWork{
+		run: func() time.Duration {
+			body = p.machine.Preverify(block.Entries)
+			p.node.chargeHostCost(inputCost * time.Duration(len(block.Entries)))
+			return time.Duration(len(block.Entries)) * p.node.entryDelay
+		},
+		finish: func() { p.replica.FinishPreverify(p.readClocks(), block, body) },
 	})
 }
 
-// StartAuthenticate implements replica.Host.
-func (p *process) StartAuthenticate(job *mempool.Job) {
-	p.sim.scheduleAfter(0, func() {
-		var errs []error
-		delay := p.sim.drawDuration(0, maxAdvanceDelay)
-		finish := func() {
-			p.node.chargeHostCost(inputCost * time.Duration(len(errs)))
-			p.replica.FinishAuthenticate(p.readClocks(), job, errs)
-		}
-		if cost := p.sim.measureCost(func() { errs = job.Run(p.machine) }); p.cpu != nil {
-			p.runTask(cost, func(time.Duration) { p.handleEvent(finish) })
-		} else {
-			p.post(delay, finish)
-		}
+// StartJob implements replica.Host.
+func (p *process) StartJob(job *ordering.Job) {
+	p.sim.count(CounterJob)
+	p.startWork(jobWorkers, backgroundWork{
+		run: func() time.Duration {
+			previousCount := p.sim.verifiedCount
+			job.Run(p.machine)
+			p.sim.chargeCost(parseCost * time.Duration(job.CountParsed()))
+			return time.Duration(p.sim.verifiedCount-previousCount)*p.node.entryDelay + time.Duration(len(job.GetWork().ChangeSets))*p.node.changeSetDelay
+		},
+		finish: func() { p.replica.FinishJob(p.readClocks(), job) },
+	})
+}
+
+// startWork runs work on one of the workers of kind. Without a cpu, all work waits for one verifier, for the delay that it returns.
+func (p *process) startWork(kind workerKind, work backgroundWork) {
+	if p.cpu != nil {
+		p.queueWork(kind, work)
+		return
+	}
+	p.post(p.sim.drawDuration(0, p.node.fsyncDelay/2), func() {
+		p.verifiedAt = max(p.verifiedAt, p.sim.now) + work.run()
+		p.post(p.verifiedAt-p.sim.now+p.sim.drawDuration(0, p.node.fsyncDelay/2), work.finish)
 	})
 }
 

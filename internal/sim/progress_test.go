@@ -9,16 +9,14 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 var runProgressAttacks = flag.Bool("progress", false, "also run the attacks on the progress rules at 31 members, which take 11 CPU minutes")
 
-// progressCase is a liveness run of 31 members in which Byzantine members drop chosen forwards.
+// progressCase is a liveness run of 31 members in which Byzantine members drop chosen inputs.
 type progressCase struct {
 	*livenessRun
 	t                             *testing.T
-	isCensored                    func(*state.Input) bool
 	refusalCount                  int
 	firstRefusalAt, lastRefusalAt time.Duration
 }
@@ -29,13 +27,7 @@ func startProgressCase(t *testing.T, strategy Strategy) *progressCase {
 	}
 	t.Parallel()
 	strategy.Version, strategy.MemberCount, strategy.LinkMegabits, strategy.Seed = 1, 31, 1000, max(strategy.Seed, 1)
-	c := &progressCase{livenessRun: startLivenessRun(t, &strategy), t: t, isCensored: func(*state.Input) bool { return false }}
-	c.adversary.receive = func(receiver *process, from *node, message wire.Message) {
-		if forward, isForward := message.(*mempool.Forward); isForward {
-			message = &mempool.Forward{Mode: forward.Mode, Inputs: filter(forward.Inputs, func(input *state.Input) bool { return !c.isCensored(input) })}
-		}
-		c.receiveAsByzantine(receiver, from, message)
-	}
+	c := &progressCase{livenessRun: startLivenessRun(t, &strategy), t: t}
 	c.clients.observeRefusal = func(member *process, input *state.Input, err error) {
 		if c.load.waiting[input.Key()] != nil && c.getPort(member).waiters.HasSubmission(input.Key()) && errors.Is(err, mempool.ErrOverloaded) {
 			c.refusalCount++
@@ -58,8 +50,8 @@ func (c *progressCase) createInput(sender principal, shape requestShape, isUrgen
 // censorOneRequest drops one request of sender at every Byzantine member, and runs until its answer or timeout.
 func (c *progressCase) censorOneRequest(sender principal, isUrgent bool, timeout time.Duration) {
 	input := c.createInput(sender, requestShape{}, isUrgent)
-	previous := c.isCensored
-	c.isCensored = func(other *state.Input) bool { return other.Key() == input.Key() || previous(other) }
+	previous := c.attacker.isCensored
+	c.attacker.isCensored = func(other *state.Input) bool { return other.Key() == input.Key() || previous != nil && previous(other) }
 	sent := c.startCall(input, 0)
 	firstChange := time.Duration(0)
 	for sent.answeredAt == 0 && c.now-sent.sentAt < timeout {

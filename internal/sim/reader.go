@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -71,15 +70,9 @@ func (r *reader) readNextFrame() {
 		r.finishFrame(next)
 		return
 	}
-	if _, isForward := next.message.(*mempool.Forward); isForward {
-		next.message = must(mempool.DecodeMessage(next.frame)) // An input remembers that it was verified.
-	}
-	switch action := replica.ChooseFrameAction(r, next.message, len(next.frame)); {
-	case action == replica.DiscardFrame:
-		r.finishFrame(next)
-	case r.readyAt-s.now <= wakeUpDelay: // one event fewer for most frames
+	if action := replica.ChooseFrameAction(len(next.frame)); r.readyAt-s.now <= wakeUpDelay { // one event fewer for most frames
 		r.postFrame(next, action)
-	default:
+	} else {
 		s.scheduleAt(r.readyAt, func() { r.postFrame(next, action) })
 	}
 }
@@ -103,7 +96,6 @@ func (r *reader) postFrame(next delivery, action replica.FrameAction) {
 
 func (r *reader) Now() time.Duration           { return r.readyAt - r.process.startedAt }
 func (r *reader) Sleep(duration time.Duration) { r.readyAt += duration }
-func (r *reader) IsQueueOpen() bool            { return r.process.replica.IsQueueOpen() }
 func (r *reader) IsPenalized() bool            { return r.isPenalized }
 func (r *reader) ClearPenalty()                { r.isPenalized = false }
 

@@ -12,6 +12,7 @@ type ViolationKind string
 const (
 	ViolationFork             ViolationKind = "fork"
 	ViolationInvalidCommit    ViolationKind = "invalid commit"
+	ViolationDivergence       ViolationKind = "divergent block"
 	ViolationDuplicateRequest ViolationKind = "duplicate request"
 	ViolationEquivocation     ViolationKind = "honest equivocation"
 	ViolationConviction       ViolationKind = "honest member convicted"
@@ -54,11 +55,26 @@ const (
 	CounterBulkSync           Counter = "bulk_sync"
 	CounterSignatureLoss      Counter = "signature_loss"
 	CounterUndetectedRollback Counter = "undetectable_rollback"
-	CounterRelayedProposal    Counter = "relayed_proposal"
+	CounterInlineInput        Counter = "inline_input"
+	CounterManifest           Counter = "manifest_in_cut"
+	CounterForgedManifest     Counter = "forged_manifest_qc"
+	CounterByzantineManifest  Counter = "byzantine_manifest_in_cut"
+	CounterSeal               Counter = "seal"
+	CounterPenalty            Counter = "penalty"
+	CounterFetchedBatch       Counter = "fetched_batch"
+	CounterRepairedCut        Counter = "repaired_cut"
+	CounterJob                Counter = "job"
 	CounterPreverifiedBlock   Counter = "preverified_block"
 	CounterResourceLimits     Counter = "resource_limits"
 	CounterTwins              Counter = "twins"
 	CounterScriptedByzantine  Counter = "scripted_byzantine"
+)
+
+// What the tactics of a liveness run have done.
+const (
+	CounterCensoredMessage  Counter = "censored_message"
+	CounterRewrittenMessage Counter = "rewritten_message"
+	CounterForgedCut        Counter = "forged_cut"
 )
 
 // Coverage counts events.

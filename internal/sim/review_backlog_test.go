@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -17,40 +16,40 @@ import (
 type withheldInputs struct {
 	*progressCase
 	leader *process
-	// untimed is in the order of the IDs. timed has the inputs that a member has rebroadcast.
+	// untimed is the forwarded inputs, in the order of their IDs. timed has those of the withheld manifests.
 	untimed, timed []*state.Input
 }
 
-// withholdInputs keeps the inputs that satisfy isMatch from every Byzantine replica.
+// withholdInputs keeps the inputs that satisfy isMatch, and the QCs of their manifests, from every Byzantine replica.
 func (c *progressCase) withholdInputs(isMatch func(*state.Input) bool) *withheldInputs {
 	w := &withheldInputs{progressCase: c, leader: c.getLeader().process}
 	isSeen, isTimed, receive := map[certificate.RequestKey]bool{}, map[certificate.RequestKey]bool{}, c.adversary.receive
-	c.isCensored = isMatch
+	c.attacker.isCensored = isMatch
 	c.adversary.receive = func(receiver *process, from *node, message wire.Message) {
-		if forward, isForward := message.(*mempool.Forward); isForward && receiver == w.leader {
-			for _, input := range filter(forward.Inputs, isMatch) {
+		if _, isQC := message.(*wire.ManifestQC); receiver == w.leader {
+			for _, input := range filter(c.adversary.ordering.listInputs(message), isMatch) {
 				key := input.Key()
-				if forward.Mode != wire.ForwardToLeader && !isTimed[key] {
+				if isQC && !isTimed[key] {
 					isTimed[key], w.timed = true, append(w.timed, input)
 					w.untimed = filter(w.untimed, func(other *state.Input) bool { return other.Key() != key })
 				} else if !isSeen[key] {
 					w.untimed = append(w.untimed, input)
+					slices.SortFunc(w.untimed, func(a, b *state.Input) int { return slices.Compare(a.Request().ID[:], b.Request().ID[:]) })
 				}
 				isSeen[key] = true
 			}
-			slices.SortFunc(w.untimed, func(a, b *state.Input) int { return slices.Compare(a.Request().ID[:], b.Request().ID[:]) })
 		}
 		receive(receiver, from, message)
 	}
 	return w
 }
 
-// releaseInputs has the leader propose the timed inputs, the untimedCount earliest others, and padding.
+// releaseInputs has the leader put padding, the timed inputs and the untimedCount earliest others inline.
 func (w *withheldInputs) releaseInputs(untimedCount int, padding ...*state.Input) {
 	untimedCount = min(untimedCount, len(w.untimed))
 	batch := slices.Concat(padding, w.timed, w.untimed[:untimedCount])
 	w.timed, w.untimed = nil, w.untimed[untimedCount:]
-	w.leader.post(0, func() { w.injectInputs(w.leader, w.honest[0], wire.ForwardTimed, batch) })
+	w.leader.post(0, func() { w.injectInputs(w.leader, batch) })
 }
 
 // padLeadersBlocks makes the members busy with 4,000 units a second of the colluding principals.
@@ -58,7 +57,7 @@ func (c *progressCase) padLeadersBlocks() {
 	leader, padding := c.getLeader().process, &Tactic{IntervalMs: 10, Count: 4, Size: 3600}
 	c.repeatEvery(padding.getInterval(), func() {
 		inputs := c.makeInputs(padding, padding.Count)
-		leader.post(0, func() { c.injectInputs(leader, c.honest[0], wire.ForwardToLeader, inputs) })
+		leader.post(0, func() { c.injectInputs(leader, inputs) })
 	})
 }
 

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/bulwark-council/bulwark/internal/mempool"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // Two Byzantine leaders use up the deadline extension. The load then goes on under their correct successor.
@@ -51,11 +48,11 @@ func TestReviewLaterInputsUseTheShareBeforeADelayedCopy(t *testing.T) {
 				colluder := c.clients.colluders[0]
 				c.repeatEvery(1003*time.Millisecond, func() {
 					timed := c.makeRequestInputs(1, colluder, c.getTrueTime(), shape)
-					c.send(c.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: timed}, c.selectMembers("followers", c.honest)...)
+					c.adversary.sendInputs(c.byzantine[0], routeBatch, timed, c.selectMembers("followers", c.honest)...)
 					c.scheduleAfter(convertToDuration(offsetMs), func() {
 						later := c.makeRequestInputs(1, colluder, c.getTrueTime(), requestShape{paddingSize: 27_800})
 						later = append(later, c.makeRequestInputs(1, colluder, c.getTrueTime().Add(time.Millisecond), shape)...)
-						c.send(c.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: later}, c.getLeader())
+						c.adversary.sendInputs(c.byzantine[0], routeBatch, later, c.getLeader())
 					})
 				})
 				c.runFor(5 * time.Second)
@@ -72,10 +69,10 @@ func TestReviewLaterInputsBelowAQuotaUseTheShare(t *testing.T) {
 	colluder := c.clients.colluders[0]
 	c.repeatEvery(803*time.Millisecond, func() {
 		timed := c.makeRequestInputs(1, colluder, c.getTrueTime(), shape)
-		c.send(c.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: timed}, c.selectMembers("followers", c.honest)...)
+		c.adversary.sendInputs(c.byzantine[0], routeBatch, timed, c.selectMembers("followers", c.honest)...)
 		c.scheduleAfter(115*time.Millisecond, func() {
 			later := c.makeRequestInputs(2, colluder, c.getTrueTime(), requestShape{paddingSize: 28_100})
-			c.send(c.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: later}, c.getLeader())
+			c.adversary.sendInputs(c.byzantine[0], routeBatch, later, c.getLeader())
 		})
 	})
 	c.runFor(4 * time.Second)

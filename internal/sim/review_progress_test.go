@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // startFalseStarvation has six colluding principals make the members busy. The other four are over their shares and
@@ -33,21 +31,13 @@ func startSmallProgressCase(t *testing.T, strategy Strategy) *progressCase {
 
 func newSmallProgressCase(t *testing.T, strategy Strategy, seed uint64) *progressCase {
 	strategy.Version, strategy.MemberCount, strategy.LinkMegabits, strategy.Seed = 1, max(*stressMemberCount, 7), 1000, seed
-	c := &progressCase{livenessRun: startLivenessRun(t, &strategy), t: t, isCensored: func(*state.Input) bool { return false }}
-	c.adversary.receive = func(receiver *process, from *node, message wire.Message) {
-		if forward, isForward := message.(*mempool.Forward); isForward {
-			inputs := filter(forward.Inputs, func(input *state.Input) bool { return !c.isCensored(input) })
-			message = &mempool.Forward{Mode: forward.Mode, Inputs: inputs}
-		}
-		c.receiveAsByzantine(receiver, from, message)
-	}
-	return c
+	return &progressCase{livenessRun: startLivenessRun(t, &strategy), t: t}
 }
 
 // censorInput drops input at every Byzantine member, and requires its certificate within the bound.
 func (c *progressCase) censorInput(input *state.Input) {
 	c.t.Helper()
-	c.isCensored = func(other *state.Input) bool { return other.Key() == input.Key() }
+	c.attacker.isCensored = func(other *state.Input) bool { return other.Key() == input.Key() }
 	sent := c.startCall(input, 0)
 	for sent.answeredAt == 0 && c.now-sent.sentAt < 10*time.Second {
 		c.runFor(20 * time.Millisecond)
@@ -101,7 +91,7 @@ func TestReviewLeaderCannotThrottleTheRebroadcastWindow(t *testing.T) {
 		leader, padding := c.getLeader().process, &Tactic{IntervalMs: 10, Count: 3, Size: 3600}
 		c.repeatEvery(padding.getInterval(), func() {
 			inputs := c.makeInputs(padding, padding.Count)
-			leader.post(0, func() { c.injectInputs(leader, c.honest[0], wire.ForwardToLeader, inputs) })
+			leader.post(0, func() { c.injectInputs(leader, inputs) })
 		})
 		c.runFor(4 * time.Second)
 	}
@@ -111,7 +101,9 @@ func TestReviewLeaderCannotThrottleTheRebroadcastWindow(t *testing.T) {
 		c.checkOutcome()
 	})
 	t.Run("no_claim", func(t *testing.T) {
-		expectLongWait(t, makeStrategy(Tactic{Action: actionCensor, DelayMs: 175}), runAttack)
+		c := startSmallProgressCase(t, makeStrategy(Tactic{Action: actionCensor, DelayMs: 175}))
+		runAttack(c)
+		c.checkOutcome()
 	})
 }
 

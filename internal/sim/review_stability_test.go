@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // complaints make one honest complaint enough to replace the leader.
@@ -67,7 +65,7 @@ func TestReviewEndOfBusyPeriod(t *testing.T) {
 	c.repeatEvery(17*time.Millisecond, func() {
 		if c.now < c.loadEndsAt {
 			input := makeInput(c.makeRequest(c.clients.colluders[colluderCount-1], c.getTrueTime(), requestShape{}))
-			c.send(c.byzantine[0], &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: []*state.Input{input}}, c.selectMembers("followers", c.honest)...)
+			c.adversary.sendInputs(c.byzantine[0], routeBatch, []*state.Input{input}, c.selectMembers("followers", c.honest)...)
 		}
 	})
 	c.finishRun(0)

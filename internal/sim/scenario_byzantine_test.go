@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
-	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -24,8 +22,8 @@ func TestInvalidSignatureDoesNotDisplaceValidVote(t *testing.T) {
 		s.adversary.rewrites = []rewrite{func(*adversary, *node, wire.Message, []*node) bool { return true }}
 		// All three honest votes are needed. One is late, so the others wait unverified.
 		s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
-			if proposal, isProposal := message.(*wire.Proposal); isProposal && to == byzantine {
-				invalid := certificate.SignedStatement{Statement: proposal.Vote.Statement, Signer: 1}
+			if votes, isVotes := message.(*wire.Votes); isVotes && from == honest[0] && to == byzantine {
+				invalid := certificate.SignedStatement{Statement: votes.Votes[0].Statement, Signer: 1}
 				s.adversary.sendLater(invalidVoteDelay, byzantine, &wire.Votes{Votes: []certificate.SignedStatement{invalid}}, honest)
 			}
 			if from == honest[2] && isMessageOfType[*wire.Votes](from, to, message) {
@@ -45,35 +43,6 @@ func TestInvalidVoteOfAnotherMemberIsPenalizedOnArrival(t *testing.T) {
 	s.send(s.nodes[3], &wire.Votes{Votes: []certificate.SignedStatement{invalid}}, s.nodes[0])
 	s.runFor(50 * time.Millisecond)
 	s.require(s.nodes[0].process.replica.IsIgnoring(3), "a penalty")
-}
-
-func TestForgedTimedForwardsUseUpSendersBudget(t *testing.T) {
-	t.Parallel()
-	for _, forgedCount := range []int{0, 40} { // The budget has a burst of 64 valid inputs.
-		s := startScenario(t, 4, 3)
-		forged, valid := s.createAction(s.clients.engineers[0]), s.createAction(s.clients.engineers[0])
-		forged.Signature[0] ^= 1
-		inputs := append(slices.Repeat([]*state.Input{makeInput(forged)}, forgedCount), makeInput(valid))
-		s.send(s.nodes[3], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: inputs}, s.nodes[0])
-		s.runFor(500 * time.Millisecond)
-		s.require(s.isOrdered(valid) == (forgedCount == 0), "the leader to read on only without forged inputs")
-	}
-}
-
-func TestInvalidEntriesDoNotDisplaceLeadersBlock(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, 4, 0, 3)
-	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
-	s.runFor(100 * time.Millisecond)
-	member := s.nodes[1].process
-	proposal, block := s.adversary.forgeProposal(s.nodes[0], 0, s.checker.getTip(), s.getTrueTime().Add(time.Second))
-	invalid := &wire.Proposal{Vote: proposal.Vote, Block: &certificate.Block{Header: block.Header, Entries: [][]byte{{1}}}}
-	member.post(0, func() {
-		member.replica.Receive(member.readClocks(), 3, invalid)
-		member.replica.Receive(member.readClocks(), 0, proposal)
-	})
-	s.runFor(10 * time.Millisecond)
-	s.require(len(s.checker.honestSignatures[proposal.Vote.Statement]) == 1, "a vote without fetching the block")
 }
 
 func TestForgedQCCommitsNothing(t *testing.T) {
@@ -118,9 +87,14 @@ func TestFarFutureMessagesLeaveMemoryFlat(t *testing.T) {
 				distant := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1 + s.random.Uint64N(3), View: s.random.Uint64N(2) << 40, Height: s.random.Uint64()}
 				vote := certificate.SignedStatement{Statement: distant, Signer: byzantine.id}
 				// The small message aliases the large frame, as a decoded one does.
-				block := &certificate.Block{Entries: slices.Repeat([][]byte{make([]byte, 60_000)}, 4)}
-				for _, message := range []wire.Message{&wire.Proposal{Vote: vote, Block: block}, &wire.Votes{Votes: slices.Repeat([]certificate.SignedStatement{vote}, 8)}} {
-					target.replica.Receive(target.readClocks(), byzantine.id, must(mempool.DecodeMessage(wire.Encode(message))))
+				view, inputs := wire.ViewID{Epoch: distant.Epoch, View: distant.View}, wire.Inputs{make([]byte, 60_000)}
+				batch := wire.NewBatch(view, byzantine.id, append(inputs, fmt.Append(nil, distant.Height)))
+				for _, message := range []wire.Message{
+					&wire.Cut{ViewID: view, Height: distant.Height, InheritedPart: make([]byte, 180_000)},
+					&wire.Manifest{ViewID: view, Origin: byzantine.id, Sequence: uint64(s.now), Batches: []wire.BatchID{batch.GetID()}}, batch,
+					&wire.Votes{Votes: slices.Repeat([]certificate.SignedStatement{vote}, 8)},
+				} {
+					target.replica.Receive(target.readClocks(), byzantine.id, must(wire.Decode(wire.Encode(message))))
 				}
 			}
 			s.runFor(time.Millisecond)
@@ -138,11 +112,11 @@ func TestFarFutureMessagesLeaveMemoryFlat(t *testing.T) {
 	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
 }
 
-// countBlockBytes returns the bytes of blocks that target has been sent since the call.
+// countBlockBytes returns the bytes of blocks, batches and inline inputs that target has been sent since the call.
 func (s scenario) countBlockBytes(target *node) *int {
 	total := new(int)
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		if to == target && (isMessageOfType[*wire.Blocks](from, to, message) || isMessageOfType[*wire.Proposal](from, to, message)) {
+		if to == target && (isMessageOfType[*wire.Blocks](from, to, message) || countInputs(message) > 0) {
 			*total += wire.EstimateSize(message)
 		}
 		return false
@@ -178,28 +152,28 @@ func TestStalledLeaderLimitsRetransmission(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 4)
 	sentBytes := s.countBlockBytes(s.nodes[1])
-	s.dropMessages(isMessageOfType[*wire.Proposal])
+	s.dropMessages(isMessageOfType[*wire.Cut])
 	s.submitLargeRequests()
 	s.runFor(time.Second)
-	s.require(*sentBytes < 2<<20, fmt.Sprintf("under 2 MiB of proposals in 1 s, not %d bytes", *sentBytes))
+	s.require(*sentBytes < 2<<20, fmt.Sprintf("under 2 MiB of cuts in 1 s, not %d bytes", *sentBytes))
 }
 
-func TestProposalWithDistantTimeGetsNoVote(t *testing.T) {
+func TestCutWithDistantTimeGetsNoVote(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, 24 * time.Hour} {
 		s := startScenario(t, 4, 0)
-		s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+		s.adversary.rewrites = []rewrite{(*adversary).withholdCuts}
 		// A long outage makes a time far in the past later than the parent's.
 		cutPower(s.nodes)
 		s.runFor(2 * time.Hour)
-		restoreNetwork := s.dropMessages(isMessageOfType[*wire.Proposal])
+		restoreNetwork := s.dropMessages(isMessageOfType[*wire.Cut])
 		restorePower(s.nodes)
 		s.requireVoting(s.nodes, time.Second)
 		s.runFor(200 * time.Millisecond)
 		restoreNetwork()
-		proposal, block := s.adversary.forgeProposal(s.nodes[0], 0, s.checker.getTip(), s.getTrueTime().Add(offset))
-		block.isInvalid = true // The checker reports any vote for it.
-		s.send(s.nodes[0], proposal, s.nodes...)
+		forged := s.forgeEmptyCut(s.nodes[0], 0, s.checker.getTip(), s.getTrueTime().Add(offset))
+		forged.block.isInvalid = true // The checker reports any vote for it.
+		s.send(s.nodes[0], forged.cut, s.nodes...)
 		s.requireCertificate(s.nodes[1:], 5*time.Second)
 		s.require(s.checker.getTip().Time.Sub(s.getTrueTime()).Abs() < time.Second, "the log's time to stay right")
 	}
@@ -234,11 +208,11 @@ func TestTenMembersThatSplitVotesAreConvicted(t *testing.T) {
 	s.require(s.runUntil(5*time.Second, func() bool { return len(s.checker.convicted) == 10 }), "ten convictions within 5 s")
 }
 
-func TestLeaderThatSplitsProposalsIsConvictedAndReplaced(t *testing.T) {
+func TestLeaderThatSplitsCutsIsConvictedAndReplaced(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 7, 0)
 	s.adversary.isInFirstHalf = makeNodeSet(s.nodes[1:4])
-	s.adversary.rewrites = []rewrite{(*adversary).splitProposals}
+	s.adversary.rewrites = []rewrite{(*adversary).splitCuts}
 	s.requireCertificate(s.nodes[1:], 3*time.Second)
 	s.require(s.runUntil(2*time.Second, func() bool { return slices.Equal(s.checker.convicted, []certificate.MemberID{0}) }), "the leader's conviction")
 }
@@ -251,8 +225,8 @@ func TestSecondNewViewOfAViewIsIgnored(t *testing.T) {
 	// Every member prepares a block, but none learns of its QC, so no view change reports it.
 	var prepared *certificate.Statement
 	s.dropMessages(func(_, _ *node, message wire.Message) bool {
-		if proposal, isProposal := message.(*wire.Proposal); isProposal && prepared == nil {
-			prepared = &proposal.Vote.Statement
+		if votes, isVotes := message.(*wire.Votes); isVotes && prepared == nil {
+			prepared = &votes.Votes[0].Statement
 		}
 		return isMessageOfType[*wire.Votes](nil, nil, message) || isMessageOfType[*wire.Bundle](nil, nil, message) || isMessageOfType[*wire.QC](nil, nil, message)
 	})
@@ -268,6 +242,7 @@ func TestSecondNewViewOfAViewIsIgnored(t *testing.T) {
 		return false
 	}}
 	s.submit(s.createAction(s.clients.engineers[0]), s.nodes...)
-	s.runFor(2 * time.Second)
+	s.runUntil(5*time.Second, func() bool { return isSecondSent })
+	s.runFor(500 * time.Millisecond)
 	s.require(isSecondSent, "a second new view with another base")
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -34,14 +33,11 @@ func TestSlowChangeSetCheckReplacesNoLeader(t *testing.T) {
 				proposal := s.uploadLargeChangeSet()
 				s.runFor(time.Second)
 				for index, member := range s.nodes[1:] {
-					member.entryDelay = checkDuration + checkDuration*time.Duration(index)/4
+					member.changeSetDelay = checkDuration + checkDuration*time.Duration(index)/4
 				}
-				previousCount := s.result.Coverage[CounterPreverifiedBlock]
 				s.submit(proposal, s.nodes[0])
-				s.require(s.runUntil(time.Second, func() bool { return s.result.Coverage[CounterPreverifiedBlock] == previousCount+3 }), "3 checks to start")
-				for _, member := range s.nodes {
-					member.entryDelay = 0
-				}
+				s.runFor(checkDuration / 2)
+				s.require(!s.isOrdered(proposal), "the checks to be running")
 				if isLoaded {
 					defer s.offerLoad(10*time.Millisecond, s.nodes)()
 				}
@@ -63,9 +59,7 @@ func TestCensoringLeaderIsReplacedAfterAChangeSetCheck(t *testing.T) {
 	s.require(s.runUntil(5*time.Second, func() bool { return s.isOrdered(proposal) }), "the proposal to be ordered")
 	s.runFor(time.Second)
 	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
-	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return to.isByzantine && isMessageOfType[*mempool.Forward](from, to, message)
-	})
+	s.censorAtByzantineMembers()
 	s.requireCertificate(s.nodes[1:], 1200*time.Millisecond)
 }
 
@@ -74,7 +68,7 @@ func TestSmallChangeSetDoesNotHideSlowMachines(t *testing.T) {
 	s := startWithDelay(t, localDelay)
 	s.runFor(time.Second)
 	for _, member := range s.nodes {
-		member.entryDelay = 200 * time.Millisecond
+		member.changeSetDelay = 200 * time.Millisecond
 	}
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeDeleteResource, Name: "rtu/0"}}
 	proposal := s.signRequest(must(certificate.NewGovernanceRequests(changes, ""))[0], s.clients.proposer)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -51,12 +52,13 @@ func TestRolledBackMemberSignsNoSecondVoteInAWholeWindow(t *testing.T) {
 	s.dropMessages(isMessageOfType[*wire.Gossip])
 	s.adversary.rewrites = []rewrite{rewriteMessages(func(reply *wire.RecoveryReply) { *reply = *hideStatements(reply) })}
 	parent := s.checker.getTip()
-	var proposal *wire.Proposal
-	for range consensus.VoteWindow {
-		proposal, parent = s.adversary.forgeProposal(leader, 0, parent, max(s.getTrueTime(), parent.Time+1))
-		s.send(leader, proposal, member)
+	var forged *forgedCut
+	for range ordering.CutWindow * 3 / 2 { // a member builds no further above the last commit QC
+		forged = s.forgeEmptyCut(leader, 0, parent, max(s.getTrueTime(), parent.Time+1))
+		parent = forged.block
+		s.send(leader, forged.cut, member)
 	}
-	s.require(s.runUntil(200*time.Millisecond, func() bool { return len(s.checker.honestSignatures[proposal.Vote.Statement]) == 1 }), "a vote at the end of the window")
+	s.require(s.runUntil(200*time.Millisecond, func() bool { return s.countVotes(forged) == 1 }), "a vote at the end of the window")
 	s.runFor(time.Millisecond)
 
 	replaceDisk(member, backup)
@@ -195,10 +197,10 @@ func TestImageFromBeforeTheFirstStartHasAFence(t *testing.T) {
 	s.startAll()
 	for voteCount := 1; voteCount >= 0; voteCount-- {
 		s.requireVoting([]*node{member}, time.Second)
-		proposal, _ := s.adversary.forgeProposal(leader, 0, s.checker.getTip(), s.getTrueTime())
-		s.send(leader, proposal, member)
+		forged := s.forgeEmptyCut(leader, 0, s.checker.getTip(), s.getTrueTime())
+		s.send(leader, forged.cut, member)
 		s.runFor(200 * time.Millisecond)
-		s.require(len(s.checker.honestSignatures[proposal.Vote.Statement]) == voteCount, fmt.Sprint(voteCount, " votes"))
+		s.require(s.countVotes(forged) == voteCount, fmt.Sprint(voteCount, " votes"))
 		replaceDisk(member, image.Clone(0))
 	}
 }

@@ -76,15 +76,14 @@ func (s scenario) withholdBlocks(senders ...*node) {
 	})
 }
 
-// commitLargeBlocks has the Byzantine leader 0 commit blocks of 400 KB, of which a reply holds two.
+// commitLargeBlocks has the Byzantine leader 0 commit count times seven blocks of 60 KB, of which a reply holds 14.
 func (s scenario) commitLargeBlocks(count int) {
-	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
-	s.runFor(100 * time.Millisecond)
-	for range count {
-		proposal, block, _ := s.buildProposal(s.nodes[0], s.nodes[1], 0, s.checker.getTip(), nil, s.createInputs(14, 30_000)...)
-		s.send(s.nodes[0], proposal, s.nodes[1:]...)
-		s.adversary.supportBlock(s.nodes[0], proposal.Vote.Statement, s.nodes[1:])
-		s.require(s.runUntil(time.Second, func() bool { return getStatus(s.nodes[1]).Height == block.Height }), "the block to commit")
+	s.takeOverLeader(100 * time.Millisecond)
+	for range 7 * count {
+		forged := s.forgeInlineCut(s.nodes[0], s.nodes[1], 0, s.checker.getTip(), nil, s.createInputs(2, 30_000)...)
+		s.send(s.nodes[0], forged.cut, s.nodes[1:]...)
+		s.adversary.supportBlock(s.nodes[0], forged.vote, s.nodes[1:])
+		s.require(s.runUntil(time.Second, func() bool { return getStatus(s.nodes[1]).Height == forged.cut.Height }), "the block to commit")
 	}
 }
 
@@ -145,7 +144,7 @@ func TestFetchPassesOverPeersThatServeBadly(t *testing.T) {
 			last := (*requests)[len(*requests)-2:]
 			s.require(last[0].at < last[1].at, "one request at a time from a member that is being served")
 			for _, reply := range *replies {
-				s.require(len(reply.message.Blocks) <= 2, "a reply to end at 768 KiB")
+				s.require(len(reply.message.Blocks) <= 14, "a reply to end at 768 KiB")
 			}
 		})
 	}

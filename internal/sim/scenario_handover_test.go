@@ -57,7 +57,7 @@ func TestChangedOrderMovesTheLeaderAndSurvivesARestart(t *testing.T) {
 func TestByzantinePreferredSiteGetsFewerAndFewerTurns(t *testing.T) {
 	t.Parallel()
 	s := startOrderedScenario(t, 1, 5, 9, 13)
-	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	s.adversary.rewrites = []rewrite{(*adversary).withholdCuts}
 	s.runFor(100 * time.Second) // the site waits for 4, 6, 10, 18, 34 and 66 s
 	count := getStatus(s.nodes[0]).ViewChangeCount
 	s.require(count == 6 && s.findLeader().site == 2, fmt.Sprintf("6 leaders at the second site in 100 s, not %d", count))
@@ -89,7 +89,7 @@ func TestRollingRestartDelaysNoRequestByMoreThan200ms(t *testing.T) {
 func TestResigningLeadersCannotKeepTheViewsAtTheirSite(t *testing.T) {
 	t.Parallel()
 	s := startOrderedScenario(t, 1, 5, 9, 13)
-	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals, func(a *adversary, from *node, message wire.Message, targets []*node) bool {
+	s.adversary.rewrites = []rewrite{(*adversary).withholdCuts, func(a *adversary, from *node, message wire.Message, targets []*node) bool {
 		original, isHeartbeat := message.(*wire.Heartbeat)
 		if isHeartbeat && from.process.replica.Leader() == from.id {
 			forged := *original

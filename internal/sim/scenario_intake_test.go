@@ -3,16 +3,16 @@ package sim
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
-	"github.com/bulwark-council/bulwark/internal/transport"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// The cost estimate of a governance request parses its change set, so Pool.Receive must not make it. The simulator
+// The cost estimate of a governance request parses its change set, so a leader that receives one must not make it. The simulator
 // does not charge for that, so this test counts allocations, and must not run in parallel with others.
 func TestUnsignedChangeSetsAreNotParsedOnTheConsensusGoroutine(t *testing.T) {
 	const changeCount = 2400
@@ -23,15 +23,12 @@ func TestUnsignedChangeSetsAreNotParsedOnTheConsensusGoroutine(t *testing.T) {
 	}
 	request := r.signRequest(must(certificate.NewGovernanceRequests(changes, ""))[0], r.clients.proposer)
 	request.Signature = certificate.Signature{} // the attacker needs only an administrator's name and key ID
-	message := &mempool.Forward{Mode: wire.ForwardTimedBroadcast}
-	for range transport.MaxFrameSize / (len(request.Encode()) + 16) {
-		message.Inputs = append(message.Inputs, makeInput(request))
-	}
+	message := makeForwards(slices.Repeat([]*state.Input{makeInput(request)}, wire.MaxInlineSize))[0]
 	target, frame := r.getLeader().process, wire.Encode(message)
 	var duration time.Duration
 	var allocationCount uint64
 	for _, sender := range r.byzantine {
-		decoded := must(mempool.DecodeMessage(frame))
+		decoded := must(wire.Decode(frame))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		startedAt := time.Now()

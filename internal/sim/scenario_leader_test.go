@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -47,31 +46,34 @@ func TestNoViewChangeWithIdleGapsAndBursts(t *testing.T) {
 	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
 }
 
-func TestSlowLeaderIsReplaced(t *testing.T) {
+func TestSlowLeaderIsReplacedOrWithinItsBound(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
 		s := startScenario(t, 7, 0)
 		s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
-			if from.isByzantine && isMessageOfType[*wire.Proposal](from, to, message) {
+			if from.isByzantine && isMessageOfType[*wire.Cut](from, to, message) {
 				return delay
 			}
 			return 0
 		}})
-		s.requireLongestWait(s.nodes[1:], 20*time.Millisecond, 2*time.Second, 1500*time.Millisecond)
-		s.require(getStatus(s.nodes[1]).Leader != 0, "a new leader after a delay of "+delay.String())
+		longest := s.measureLongestWait(s.nodes[1:], 20*time.Millisecond, 2*time.Second)
+		limit := oneLeaderBound
+		if getStatus(s.nodes[1]).Leader == 0 {
+			limit = unreplacedBound
+		}
+		s.require(longest <= limit, fmt.Sprintf("a longest wait of %s for a delay of %s, not %s", limit, delay, longest))
 	}
 }
 
-// Timed broadcasts have a small budget, so serving them alone must not keep a leader in place.
-func TestLeaderThatOrdersOnlyTimedRequests(t *testing.T) {
+// The leader drops inline requests, so each one needs a batch.
+func TestLeaderThatOrdersOnlyBatches(t *testing.T) {
 	t.Parallel()
 	for name, censoredCount := range map[string]int{"of all members": 6, "of one member": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, 7, 0)
 			censored := s.nodes[1 : 1+censoredCount]
 			s.dropMessages(func(from, to *node, message wire.Message) bool {
-				forward, isForward := message.(*mempool.Forward)
-				return isForward && to.isByzantine && slices.Contains(censored, from) && forward.Mode == wire.ForwardToLeader
+				return to.isByzantine && slices.Contains(censored, from) && isMessageOfType[*wire.Forward](from, to, message)
 			})
 			s.requireLongestWait(censored, 5*time.Millisecond, 3*time.Second, 1500*time.Millisecond)
 		})
@@ -85,7 +87,7 @@ func TestBadLeadersAreReplaced(t *testing.T) {
 		byzantineIDs []int
 		timeout      time.Duration
 	}{
-		"ten mute leaders": {(*adversary).withholdProposals, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 5 * time.Second},
+		"ten mute leaders": {(*adversary).withholdCuts, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 5 * time.Second},
 		"censoring leader": {(*adversary).censorRequests, []int{0}, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -130,7 +132,7 @@ func TestTimeoutsShrinkUnderAMuteLeader(t *testing.T) {
 	}
 	s.require(getStatus(s.nodes[2]).View == 0, "slow disks to cause no view change")
 	setFsyncDelay(time.Millisecond)
-	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	s.adversary.rewrites = []rewrite{(*adversary).withholdCuts}
 	s.requireCertificate(s.nodes[2:], 2500*time.Millisecond)
 }
 
@@ -160,18 +162,16 @@ func TestExpiredProposalsAreAbandonedAtOnce(t *testing.T) {
 	}
 }
 
-// The former leader signs for its own view a block that looks like an expired one of its successor.
-func TestFormerLeaderCannotSupplyBlocks(t *testing.T) {
+// The former leader signs expired cuts for its own view and for that of its successor.
+func TestFormerLeaderCannotSupplyCuts(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 4, 0)
-	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	s.adversary.rewrites = []rewrite{(*adversary).withholdCuts}
 	s.requireCertificate(s.nodes[1:], 2*time.Second)
 	s.runFor(100 * time.Millisecond)
 	tip := s.checker.getTip()
-	block := &certificate.Block{Header: certificate.Header{Height: tip.Height + 1, Parent: tip.Hash(), Proposer: 1, Epoch: tip.Epoch}}
-	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: tip.Epoch, Height: block.Height, Hash: block.Hash()}
-	for _, member := range s.nodes[1:] {
-		member.process.replica.Receive(member.process.readClocks(), 0, &wire.Proposal{Vote: s.adversary.sign(s.nodes[0], vote), Block: block})
+	for view := range uint64(2) {
+		s.send(s.nodes[0], s.adversary.signCut(s.nodes[0], makeChildCut(view, tip, 0)), s.nodes...)
 	}
 	s.runFor(time.Second)
 	s.require(getStatus(s.nodes[2]).View == 1, "the successor to stay")

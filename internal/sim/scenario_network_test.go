@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -23,7 +22,7 @@ func TestDifferentLocksThenTenCrashes(t *testing.T) {
 		if qc, isQC := message.(*wire.QC); isQC {
 			statements = listVotes(&qc.QC)
 		}
-		return !isMessageOfType[*wire.Proposal](nil, nil, message) && slices.ContainsFunc(statements, func(vote certificate.SignedStatement) bool {
+		return slices.ContainsFunc(statements, func(vote certificate.SignedStatement) bool {
 			return vote.Kind == certificate.KindCommit || vote.Height > committedHeight+uint64(to.site%3)
 		})
 	})
@@ -89,7 +88,7 @@ func TestPrincipalRevokedWhileRequestsAreQueued(t *testing.T) {
 	s := startScenario(t, 7)
 	engineer, entryMember := s.clients.engineers[1], s.nodes[3]
 	restoreNetwork := s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return from == entryMember && isMessageOfType[*mempool.Forward](from, to, message)
+		return from == entryMember && isInputOfOrigin(from, to, message)
 	})
 	queued := []*certificate.Request{s.createAction(engineer), s.createAction(engineer), s.createAction(engineer)}
 	for _, request := range queued {

@@ -45,27 +45,29 @@ func TestPowerLossAfterEachVoteGivesNoSecondVote(t *testing.T) {
 		leader, member := s.nodes[0], s.nodes[1]
 		// The other members see none of this, so they cannot show the member a lost vote.
 		s.dropMessages(func(from, to *node, message wire.Message) bool {
-			return from == member && len(listStatements(message)) > 0 || from == leader && to != member && len(listStatements(message)) > 0
+			isVoteOrCut := len(listStatements(message)) > 0 || isMessageOfType[*wire.Cut](from, to, message)
+			return isVoteOrCut && (from == member || from == leader && to != member)
 		})
-		s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
-		var first, second *wire.Proposal
+		s.adversary.rewrites = []rewrite{(*adversary).withholdCuts}
+		var first, second *forgedCut
 		parent := s.checker.getTip()
 		for range earlierVoteCount + 1 {
 			blockTime := s.getTrueTime().Add(time.Second)
-			second, _ = s.adversary.forgeProposal(leader, 0, parent, blockTime+1)
-			first, parent = s.adversary.forgeProposal(leader, 0, parent, blockTime)
-			s.send(leader, first, member)
-			for deadline := s.now + time.Second; len(s.checker.honestSignatures[first.Vote.Statement]) == 0; {
-				s.require(s.runNextEvent(deadline), "a vote for the first proposal")
+			second = s.forgeEmptyCut(leader, 0, parent, blockTime+1)
+			first = s.forgeEmptyCut(leader, 0, parent, blockTime)
+			parent = first.block
+			s.send(leader, first.cut, member)
+			for deadline := s.now + time.Second; s.countVotes(first) == 0; {
+				s.require(s.runNextEvent(deadline), "a vote for the first cut")
 			}
 		}
 		cutPower([]*node{member})
 		member.start()
 		s.requireVoting([]*node{member}, time.Second)
-		s.require(member.process.signer.Released().Covers(&first.Vote.Statement), "the vote in the WAL")
-		s.send(leader, second, member)
+		s.require(member.process.signer.Released().Covers(&first.vote), "the vote in the WAL")
+		s.send(leader, second.cut, member)
 		s.runFor(50 * time.Millisecond)
-		s.require(len(s.checker.honestSignatures[second.Vote.Statement]) == 0, "no vote for the second proposal")
+		s.require(s.countVotes(second) == 0, "no vote for the second cut")
 	}
 }
 
@@ -204,7 +206,7 @@ func TestRequestRetriedEverywhereAcrossRestartsHasOneEntry(t *testing.T) {
 	request := s.createAction(s.clients.engineers[0])
 	// Blocks reach this member late, after it has fetched them.
 	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
-		if to == s.nodes[6] && isMessageOfType[*wire.Proposal](from, to, message) {
+		if to == s.nodes[6] && isMessageOfType[*wire.Cut](from, to, message) {
 			return s.drawDuration(0, 200*time.Millisecond)
 		}
 		return 0

@@ -82,10 +82,12 @@ func TestPauseDuringAVerificationKeepsTheThroughput(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 4)
 	cutPower(s.nodes[3:])
+	s.runFor(100 * time.Millisecond)
+	previousCount := s.result.Coverage[CounterJob]
 	for range 48 {
 		s.submit(s.createAction(choose(s.simulation, s.clients.engineers...)), s.nodes[0])
 	}
-	for deadline := s.now + time.Second; s.result.Coverage[CounterPreverifiedBlock] == 0; {
+	for deadline := s.now + time.Second; s.result.Coverage[CounterJob] == previousCount; {
 		s.require(s.runNextEvent(deadline), "a follower to verify a block")
 	}
 	for _, member := range s.nodes[:3] {

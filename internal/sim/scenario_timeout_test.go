@@ -15,8 +15,8 @@ func TestExpiredFirstProposalSkipsBackoff(t *testing.T) {
 	const lastView = 12 // member 0 leads it, and the failed views before it give the maximum backoff
 	s := startScenario(t, 4)
 	restoreMessages := s.dropMessages(func(_, to *node, message wire.Message) bool {
-		if proposal, isProposal := message.(*wire.Proposal); isProposal {
-			return proposal.Vote.View == lastView && to.id >= 2
+		if cut, isCut := message.(*wire.Cut); isCut {
+			return cut.View == lastView && to.id >= 2
 		}
 		return carriesVote(message, certificate.KindCommit)
 	})
@@ -100,15 +100,11 @@ func TestSlowWriteBeforeOutageLeavesBaseTimeouts(t *testing.T) {
 	s := startScenario(t, 4)
 	s.runFor(100 * time.Millisecond)
 	heal := s.partition(s.nodes[2:])
-	proposals, restore := recordMessages[*wire.Proposal](s, s.nodes[0]), s.dropMessages(isMessageOfType[*wire.Proposal])
+	slow := s.nodes[1]
+	slow.walStalledUntil = s.now + time.Second
 	s.submit(s.createAction(s.clients.engineers[0]), s.nodes[0])
 	s.runFor(100 * time.Millisecond)
-	restore()
-	slow := s.nodes[1].process
-	slow.replica.Receive(slow.readClocks(), 0, (*proposals)[0].message)
-	batch := must(slow.replica.Advance(slow.readClocks()))
-	s.require(batch != nil && len(batch.Votes()) == 1, "a vote to write")
-	slow.post(time.Second, func() { slow.writeBatch(batch, time.Second) })
+	s.require(slow.process.signer.Current().Prepare.Height > slow.process.signer.Released().Prepare.Height, "a vote that waits for its write")
 	cutPower(s.nodes[:1])
 	s.runFor(5 * time.Second)
 	heal()

@@ -33,7 +33,8 @@ func TestSeeds(t *testing.T) {
 	counters := []Counter{
 		CounterViewChange, CounterUncommittedBase, CounterCompetingBlocks, CounterRejoin, CounterConviction,
 		CounterMembershipChange, CounterBulkSync, CounterSignatureLoss, CounterTwins, CounterScriptedByzantine,
-		CounterRelayedProposal, CounterPreverifiedBlock, CounterResourceLimits,
+		CounterInlineInput, CounterManifest, CounterForgedManifest, CounterFetchedBatch, CounterRepairedCut,
+		CounterPreverifiedBlock, CounterResourceLimits,
 	}
 	for _, fault := range faults {
 		counters = append(counters, Counter("fault_"+fault.name))

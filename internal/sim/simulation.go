@@ -35,6 +35,8 @@ type Config struct {
 	// every message. Tracing does not change a run.
 	Trace         io.Writer
 	TraceMessages bool
+	// rules is the version of the genesis, or 0 for the latest.
+	rules certificate.RulesVersion
 }
 
 // Result describes a finished run.

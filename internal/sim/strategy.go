@@ -78,7 +78,7 @@ type Tactic struct {
 	PrincipalCount int `json:"principal_count,omitempty"`
 	// CopyCount, unless it is 0, is the number of random members to which each request is submitted.
 	CopyCount int `json:"copy_count,omitempty"`
-	// Mode is a wire.ForwardMode.
+	// Mode is an inputRoute for a flood. The other actions say how they read it.
 	Mode int `json:"mode,omitempty"`
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -54,7 +53,7 @@ var actions = map[string]action{
 	"pad":    {weight: 2, variants: requestVariants, fields: []string{"IntervalMs", "Count", "Size", "SetSize", "PrincipalCount"}, repeat: (*livenessRun).padBlocks},
 	"propose": {
 		weight: 3, variants: []string{variantForged}, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount"},
-		intercept: (*livenessRun).silenceLeader, repeat: (*livenessRun).proposeBlock,
+		intercept: (*livenessRun).silenceLeader, repeat: (*livenessRun).sendForgedCut,
 	},
 	"flood":      {weight: 8, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
 	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs", "CopyCount"}, repeat: (*livenessRun).submitRequests},
@@ -77,8 +76,9 @@ var memberSets = map[string]func(r *livenessRun, member *node) bool{
 
 // messageKinds are the values of Tactic.Messages.
 var messageKinds = []string{
-	"Heartbeat", "Proposal", "Votes", "PrepareQC", "CommitQC", "ViewChange", "NewView",
+	"Heartbeat", "Cut", "Votes", "PrepareQC", "CommitQC", "ViewChange", "NewView",
 	"Gossip", "BlockRequest", "Blocks", "Forward", "RecoveryRequest", "RecoveryReply", "QCRequest", "Bundle",
+	"Manifest", "Batch", "Ack", "ManifestQC", "CutRequest", "ManifestRequest", "BatchRequest",
 }
 
 func getMessageKind(message wire.Message) string {
@@ -110,8 +110,8 @@ type attacker struct {
 	// reportedLocks holds the view changes that were forged, since a second version would be evidence.
 	reportedLocks map[certificate.Rank]*certificate.QC
 	chain         forgedChain
-	// forgedEpochs holds the last epoch in which each member led a forged chain.
-	forgedEpochs [MaxMemberCount]uint64
+	// isCensored, unless nil, selects inputs that Byzantine members drop whatever the tactics say.
+	isCensored func(*state.Input) bool
 }
 
 // countLaterPeers counts the members after this one that are, like it, honest or Byzantine.
@@ -211,7 +211,7 @@ func (r *livenessRun) interceptMessage(_ *adversary, from *node, message wire.Me
 			return true
 		}
 	}
-	r.attacker.chain.observeSent(from, message)
+	r.attacker.chain.observeSent(message)
 	r.sendRewritten(from, message, targets)
 	return true
 }
@@ -233,6 +233,9 @@ func (r *livenessRun) sendRewritten(from *node, original wire.Message, targets [
 				sent = version{message, sent.delay + delay}
 			}
 		}
+		if sent != (version{message: original}) {
+			r.count(CounterRewrittenMessage)
+		}
 		if index := slices.Index(versions, sent); index >= 0 {
 			recipients[index] = append(recipients[index], target)
 		} else if sent.message != nil {
@@ -248,38 +251,91 @@ func (r *livenessRun) sendRewritten(from *node, original wire.Message, targets [
 	}
 }
 
-// receiveAsByzantine drops or delays the forwarded inputs that a tactic censors. Its Count is the
-// number of honest principals affected, and its Mode the first mode that is not; 0 means all.
+// getCensorshipMode returns 0 for a Forward, 1 for the QC of a manifest from its origin, and 2 for one from a member that times it.
+func getCensorshipMode(from *node, message wire.Message) (mode int, carriesInputs bool) {
+	switch message := message.(type) {
+	case *wire.Forward:
+		return 0, true
+	case *wire.ManifestQC:
+		if message.Origin == from.id {
+			return 1, true
+		}
+		return 2, true
+	}
+	return 0, false
+}
+
+// receiveAsByzantine drops or delays the inputs that a tactic censors, and the QC of any manifest with one. The tactic's
+// Count is the number of honest principals affected, and its Mode the first of getCensorshipMode that is not; 0 means all.
 func (r *livenessRun) receiveAsByzantine(receiver *process, from *node, message wire.Message) {
 	r.attacker.lastMessages[getMessageKind(message)] = message
-	forward, isForward := message.(*mempool.Forward)
-	if !isForward {
+	mode, carriesInputs := getCensorshipMode(from, message)
+	if !carriesInputs {
 		receiver.replica.Receive(receiver.readClocks(), from.id, r.hideComplaint(receiver.node, message))
 		return
 	}
-	inputs := forward.Inputs
+	if r.attacker.isCensored != nil {
+		message, _ = r.splitCensored(message, r.attacker.isCensored)
+	}
 	for i := range r.strategy.Tactics {
 		t := &r.strategy.Tactics[i]
-		if t.Action != actionCensor || !r.isApplicable(t, receiver.node) || !r.isInSet(t.To, from) || t.Mode > 0 && int(forward.Mode) >= t.Mode {
+		if message == nil || t.Action != actionCensor || !r.isApplicable(t, receiver.node) || !r.isInSet(t.To, from) || t.Mode > 0 && mode >= t.Mode {
 			continue
 		}
-		targets := r.clients.engineers[:min(t.Count, honestPrincipalCount)]
-		isCensored := func(input *state.Input) bool {
-			return t.Count == 0 || slices.ContainsFunc(targets, func(target principal) bool { return target.name == input.Principal() })
+		var censored wire.Message
+		message, censored = r.splitCensored(message, r.selectPrincipals(t.Count))
+		if censored != nil && t.DelayMs > 0 {
+			receiver.post(convertToDuration(t.DelayMs), func() { r.injectMessage(receiver, from, censored) })
 		}
-		if censored := filter(inputs, isCensored); t.DelayMs > 0 && len(censored) > 0 {
-			receiver.post(convertToDuration(t.DelayMs), func() { r.injectInputs(receiver, from, forward.Mode, censored) })
-		}
-		inputs = filter(inputs, func(input *state.Input) bool { return !isCensored(input) })
 	}
-	r.injectInputs(receiver, from, forward.Mode, inputs)
+	if message != nil {
+		r.injectMessage(receiver, from, message)
+	}
 }
 
-// injectInputs hands inputs to a Byzantine member's replica, or to the chain that replaces its own.
-func (r *livenessRun) injectInputs(receiver *process, from *node, mode wire.ForwardMode, inputs []*state.Input) {
+// selectPrincipals matches the inputs of the first count honest principals. For 0 it returns nil, which stands for all inputs.
+func (r *livenessRun) selectPrincipals(count int) func(*state.Input) bool {
+	if count == 0 {
+		return nil
+	}
+	targets := r.clients.engineers[:min(count, honestPrincipalCount)]
+	return func(input *state.Input) bool {
+		return slices.ContainsFunc(targets, func(target principal) bool { return target.name == input.Principal() })
+	}
+}
+
+// splitCensored divides a Forward between its results, and returns a ManifestQC as one of them. Either may be nil.
+func (r *livenessRun) splitCensored(message wire.Message, isCensored func(*state.Input) bool) (allowed, censored wire.Message) {
+	if isCensored == nil {
+		r.count(CounterCensoredMessage)
+		return nil, message
+	}
+	inputs := r.adversary.ordering.listInputs(message)
+	if !slices.ContainsFunc(inputs, isCensored) {
+		return message, nil
+	}
+	r.count(CounterCensoredMessage)
+	if _, isForward := message.(*wire.Forward); !isForward {
+		return nil, message
+	}
+	for _, forward := range makeForwards(filter(inputs, func(input *state.Input) bool { return !isCensored(input) })) {
+		allowed = forward
+	}
+	return allowed, makeForwards(filter(inputs, isCensored))[0]
+}
+
+// injectMessage hands a Forward or a ManifestQC to a Byzantine member's replica, and to the chain that replaces its cuts.
+func (r *livenessRun) injectMessage(receiver *process, from *node, message wire.Message) {
 	if chain := &r.attacker.chain; chain.isLeading(r, receiver.node) {
-		chain.queue = append(chain.queue, inputs...)
-	} else if len(inputs) > 0 {
-		receiver.replica.Receive(receiver.readClocks(), from.id, &mempool.Forward{Mode: mode, Inputs: inputs})
+		chain.addMessage(message)
+	}
+	receiver.replica.Receive(receiver.readClocks(), from.id, message)
+}
+
+// injectInputs has a Byzantine leader put inputs in its cuts, as far as they fit.
+func (r *livenessRun) injectInputs(leader *process, inputs []*state.Input) {
+	for _, forward := range makeForwards(inputs) {
+		r.attacker.turn++
+		r.injectMessage(leader, r.honest[r.attacker.turn%len(r.honest)], forward)
 	}
 }

@@ -2,11 +2,9 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -38,8 +36,6 @@ const (
 	// A tactic creates at most maxInputRate inputs and maxByteRate bytes a second.
 	maxInputRate = 40_000
 	maxByteRate  = 32 << 20
-	// maxChainDepth bounds the uncommitted blocks of a forged chain. It exceeds what honest members vote for.
-	maxChainDepth = 48
 )
 
 // makeInputs returns the inputs of one interval of t, at most maxCount.
@@ -95,7 +91,7 @@ func (r *livenessRun) submitRequests(t *Tactic, _ []*node) {
 	if len(targets) > 0 && t.Mode == 0 {
 		targets = targets[r.attacker.turn%len(targets):][:1]
 	}
-	inputs := r.makeInputs(t, wire.MaxInputCount)
+	inputs := r.makeInputs(t, wire.MaxBatchSize)
 	for _, target := range targets {
 		r.submitInputs(0, target.process, inputs...)
 	}
@@ -114,24 +110,44 @@ func (r *livenessRun) submitCopies(inputs []*state.Input, copyCount int, targets
 	}
 }
 
+// floodInputs has every sender send the same inputs by the route in Mode. For any other Mode the frame is malformed.
 func (r *livenessRun) floodInputs(t *Tactic, senders []*node) {
-	if slices.ContainsFunc(senders, func(sender *node) bool { return len(r.listReadyTargets(t, sender)) > 0 }) {
-		r.floodMessage(t, senders, &mempool.Forward{Mode: wire.ForwardMode(t.Mode), Inputs: r.makeInputs(t, wire.MaxInputCount)}, 1)
+	senders = filter(senders, func(sender *node) bool { return len(r.listReadyTargets(t, sender)) > 0 })
+	if len(senders) == 0 {
+		return
+	}
+	inputs := r.makeInputs(t, wire.MaxManifestSize)
+	switch route := inputRoute(t.Mode); route {
+	case routeInline:
+		for _, forward := range makeForwards(inputs) {
+			r.floodMessage(t, senders, forward, 1)
+		}
+	case routeBatch, routeSelectiveBatch:
+		for _, sender := range senders {
+			r.adversary.sendInputs(sender, route, inputs, r.selectMembers(t.To, r.nodes)...)
+		}
+	default:
+		encoded, _ := takeInputs(inputs, wire.MaxManifestSize)
+		r.floodMessage(t, senders, &wire.Forward{Inputs: append(encoded, make([]byte, wire.MaxInlineSize*wire.UnitSize))}, 1)
 	}
 }
 
-// forwardToLeader sends inputs to a correct leader, and hands them to a Byzantine one.
+// forwardToLeader sends the leader what one Forward holds, and the remaining inputs in sender's batches.
 func (r *livenessRun) forwardToLeader(sender *node, inputs ...*state.Input) {
 	leader := r.getLeader()
+	inline, rest := takeInputs(inputs, wire.MaxInlineSize)
 	if leader.isHonest() {
-		r.send(sender, &mempool.Forward{Mode: wire.ForwardToLeader, Inputs: inputs}, leader)
+		r.send(sender, &wire.Forward{Inputs: inline}, leader)
 	} else if p := leader.process; p != nil {
-		p.post(0, func() { r.injectInputs(p, r.honest[r.attacker.turn%len(r.honest)], wire.ForwardToLeader, inputs) })
+		p.post(0, func() { r.injectInputs(p, inputs[:len(inline)]) })
+	}
+	if len(rest) > 0 {
+		r.adversary.sendInputs(sender, routeBatch, rest, r.nodes...)
 	}
 }
 
 func (r *livenessRun) padBlocks(t *Tactic, senders []*node) {
-	r.forwardToLeader(choose(r.simulation, senders...), r.makeInputs(t, wire.MaxInputCount)...)
+	r.forwardToLeader(choose(r.simulation, senders...), r.makeInputs(t, wire.MaxBatchSize)...)
 }
 
 // sealEpoch has a Byzantine member rejoin for no reason.
@@ -139,90 +155,4 @@ func (r *livenessRun) sealEpoch(_ *Tactic, senders []*node) {
 	sender := choose(r.simulation, senders...)
 	rejoin := r.adversary.sign(sender, certificate.Statement{Kind: certificate.KindRejoin, Epoch: r.checker.getTip().ChildEpoch(), Hash: r.drawHash()})
 	r.forwardToLeader(sender, state.NewRejoinInput(rejoin))
-}
-
-// forgedChain is the blocks that the attacker proposes for the rest of one view,
-// free of the limits that a leader's replica observes.
-type forgedChain struct {
-	leader      *node
-	epoch, view uint64
-	head        *knownBlock
-	layer       *state.Layer
-	queue       []*state.Input
-	// sentHeight is the highest that a Byzantine member's replica has proposed, or named as a base.
-	sentHeight uint64
-}
-
-func (c *forgedChain) isLeading(r *livenessRun, member *node) bool {
-	return c.leader == member && c.epoch == r.status.Epoch && c.view == r.status.View
-}
-
-func (c *forgedChain) observeSent(from *node, message wire.Message) {
-	switch message.(type) {
-	case *wire.Proposal, *wire.NewView:
-		if statement := listStatements(message)[0]; statement.Signer == from.id {
-			c.sentHeight = statement.Height
-		}
-	}
-}
-
-// silenceLeader withholds what would conflict with the forged chain.
-func (r *livenessRun) silenceLeader(_ *Tactic, from *node, message wire.Message, _ []*node) bool {
-	switch message.(type) {
-	case *wire.Proposal, *wire.Votes, *wire.Bundle:
-		return r.attacker.chain.isLeading(r, from)
-	case *wire.ViewChange: // Its lock may be below a forged commit vote.
-		return r.attacker.forgedEpochs[from.index] == r.status.Epoch
-	}
-	return false
-}
-
-// proposeBlock extends the forged chain by the queued inputs and Count of the attacker's own.
-func (r *livenessRun) proposeBlock(t *Tactic, senders []*node) {
-	leader, chain, committed := r.getLeader(), &r.attacker.chain, r.reference.process.store.Tip().Header
-	if !slices.Contains(senders, leader) || committed.ChildEpoch() != r.status.Epoch {
-		return
-	}
-	if !chain.isLeading(r, leader) {
-		*chain = forgedChain{leader: leader, epoch: r.status.Epoch, view: r.status.View, sentHeight: chain.sentHeight}
-		r.attacker.forgedEpochs[leader.index] = chain.epoch
-	}
-	if chain.head == nil || chain.head.Height <= committed.Height || chain.head.Time <= committed.Time { // Another tactic may have forked the chain.
-		chain.head, chain.layer = r.checker.chain[committed.Height], nil
-	}
-	if committed.Height < chain.sentHeight || chain.head.Height >= committed.Height+maxChainDepth || chain.head.ChildEpoch() != chain.epoch {
-		return
-	}
-	var proposal *wire.Proposal
-	switch {
-	case t.Variant == variantForged:
-		proposal, chain.head = r.forgeInvalidBlock(t)
-	case chain.head.isInvalid:
-		return
-	default:
-		var padding []*state.Input
-		if t.Count > 0 {
-			padding = r.makeInputs(t, state.MaxBlockCost)
-		}
-		proposal, chain.head, chain.layer = r.buildProposal(leader, r.reference, chain.view, chain.head, chain.layer, append(chain.queue, padding...)...)
-		deferred := chain.layer.Deferred()
-		chain.queue = deferred[:min(max(len(deferred)-len(padding), 0), maxItemCount)]
-	}
-	r.sendRewritten(leader, proposal, filter(r.nodes, func(target *node) bool { return target.isByzantine || r.isInSet(t.To, target) }))
-	commit := proposal.Vote.Statement
-	commit.Kind = certificate.KindCommit
-	r.sendRewritten(leader, &wire.Votes{Votes: []certificate.SignedStatement{r.adversary.sign(leader, commit)}}, r.nodes)
-}
-
-// forgeInvalidBlock returns a block of requests with invalid signatures.
-func (r *livenessRun) forgeInvalidBlock(t *Tactic) (*wire.Proposal, *knownBlock) {
-	chain := &r.attacker.chain
-	blockTime, decision := max(r.getTrueTime(), chain.head.Time+1), certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonNoPermit}
-	var entries [][]byte
-	for _, input := range r.makeInputs(t, maxItemCount) {
-		entries = append(entries, certificate.AppendRequestEntry(nil, certificate.EntryRequest, blockTime, input.Bytes(), &decision))
-	}
-	proposal, block := r.adversary.forgeProposal(chain.leader, chain.view, chain.head, blockTime, entries...)
-	block.isInvalid = true
-	return proposal, block
 }

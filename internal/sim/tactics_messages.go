@@ -9,7 +9,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -103,20 +102,11 @@ func (r *livenessRun) hideComplaint(receiver *node, message wire.Message) wire.M
 
 // splits are the rewrites of the safety runs that send members different or invalid messages.
 var splits = map[string]rewrite{
-	"proposals": (*adversary).splitProposals, "new_views": (*adversary).splitNewViews, "votes": (*adversary).splitVotes,
-	"hidden_lock": (*adversary).hideLock, "ignored_lock": (*adversary).ignoreLock, "invalid_blocks": (*adversary).proposeInvalidBlocks,
-	"altered_blocks": (*adversary).alterBlocks, "misrouted_proposals": (*adversary).misrouteProposals,
-	"own_proposals":    (*adversary).splitOwnProposals,
+	"cuts": (*adversary).splitCuts, "own_cuts": (*adversary).splitOwnCuts, "invalid_cuts": (*adversary).sendInvalidCuts,
+	"scattered_cuts": (*adversary).scatterCuts, "new_views": (*adversary).splitNewViews, "votes": (*adversary).splitVotes,
+	"hidden_lock": (*adversary).hideLock, "ignored_lock": (*adversary).ignoreLock, "altered_blocks": (*adversary).alterBlocks,
+	"manifests": (*adversary).splitManifests, "altered_batches": (*adversary).alterBatches, "forged_acks": (*adversary).forgeAcks,
 	"recovery_replies": (*adversary).falsifyRecoveryReplies,
-}
-
-// splitOwnProposals is splitProposals without the other Byzantine members' votes, so that evidence convicts only the leader.
-func (a *adversary) splitOwnProposals(from *node, message wire.Message, targets []*node) bool {
-	original, isProposal := message.(*wire.Proposal)
-	if isProposal = isProposal && original.Vote.Signer == from.id; isProposal {
-		a.sendByHalf(from, original, a.extendFork(from, original), targets)
-	}
-	return isProposal
 }
 
 // splitMessage sends the forged version to the members in To.
@@ -125,13 +115,14 @@ func (r *livenessRun) splitMessage(t *Tactic, from *node, message wire.Message, 
 		return false
 	}
 	r.adversary.isInFirstHalf = makeNodeSet(filter(r.nodes, func(member *node) bool { return member.isByzantine || !r.isInSet(t.To, member) }))
-	return splits[cmp.Or(t.Variant, "proposals")](&r.adversary, from, message, targets)
+	return splits[cmp.Or(t.Variant, "cuts")](&r.adversary, from, message, targets)
 }
 
 var namedForgeries = map[string]func(*adversary, *node){
 	"assembled_qc": (*adversary).sendAssembledQC, "invalid_qc": (*adversary).sendInvalidQC, "new_view": (*adversary).sendNewView,
 	"invalid_vote": (*adversary).sendInvalidVote, "distant_statement": (*adversary).sendDistantStatement,
 	"false_evidence": (*adversary).sendFalseEvidence, "old_message": (*adversary).replayMessage,
+	"invalid_manifest_qc": (*adversary).sendInvalidManifestQC, "fetch_requests": (*adversary).sendFetchRequests,
 	"qc_request": func(a *adversary, byzantine *node) {
 		a.sendToSome(byzantine, &wire.QCRequest{Epoch: 1 + a.sim.random.Uint64N(a.sim.checker.getTip().ChildEpoch())})
 	},
@@ -161,7 +152,7 @@ func (r *livenessRun) forgeMessages(t *Tactic, senders []*node) {
 // floodMessage sends copyCount copies of message from each of senders.
 func (r *livenessRun) floodMessage(t *Tactic, senders []*node, message wire.Message, copyCount int) {
 	frame := wire.Encode(message)
-	decoded, _ := mempool.DecodeMessage(frame) // nil stands for a malformed frame
+	decoded, _ := wire.Decode(frame) // nil stands for a malformed frame
 	for _, sender := range senders {
 		for _, target := range r.listReadyTargets(t, sender) {
 			for range min(copyCount, 1+floodWindow/len(frame)) {

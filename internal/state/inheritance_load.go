@@ -38,6 +38,14 @@ func (m *Machine) SetInheritedParts(parts [][]byte) { m.inheritedParts = parts }
 // CanBuild reports whether m has the parts that Build needs, if any.
 func (m *Machine) CanBuild() bool { return m.inheritedParts != nil || !m.Directory().IsLoading() }
 
+// GetNextInheritedPart returns the part with which the block after the committed state starts, or nil. It requires CanBuild.
+func (m *Machine) GetNextInheritedPart() []byte {
+	if remainingCount := int(m.Directory().inheritance.RemainingCount); remainingCount > 0 {
+		return m.inheritedParts[len(m.inheritedParts)-remainingCount]
+	}
+	return nil
+}
+
 // buildInheritedPart starts a new block with the next part, if one remains.
 func (m *Machine) buildInheritedPart(e *executor) {
 	if !e.IsLoading() {

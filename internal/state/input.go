@@ -51,10 +51,8 @@ type Input struct {
 	changes  atomic.Pointer[changeSummary]
 	precheck atomic.Pointer[precheck]
 	denial   atomic.Pointer[denialRecord]
-	// isPrepared records that the work which PrepareInput started has ended.
-	isPrepared atomic.Bool
-	// prepareDuration is the time that this work took.
-	prepareDuration atomic.Int64
+	// isChecked records that Machine.Verify has tried the signatures, and isPrepared that it has checked the change set.
+	isChecked, isPrepared atomic.Bool
 }
 
 // ParseInput is the inverse of Input.Bytes. The result aliases data.

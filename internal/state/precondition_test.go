@@ -115,10 +115,6 @@ func TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine(t *testing.T) {
 	if count := testing.AllocsPerRun(3, func() { require.Value(h.voter.Execute(nil, blockContext, body)) }); count > resourceCount/2 {
 		t.Errorf("Execute makes %.0f allocations for %d changes, expected none for each change", count, resourceCount)
 	}
-	for i, expected := range map[uint64]bool{overlapping.index: false, proposal.index: true} {
-		require.Equal(t, fmt.Sprint("HoldsLargeChangeSet of entry ", i), h.voter.Directory().HoldsLargeChangeSet(h.chain.Entries[i:i+1]), expected)
-	}
-	require.Equal(t, "HoldsLargeChangeSet of the review", h.voter.Directory().HoldsLargeChangeSet(entries[:1]), true)
 
 	h.review("admin-1", proposal, true, reviewed)
 	h.restoreCurrent()

@@ -9,10 +9,6 @@ type evaluationRecord struct {
 	result   policy.Result
 }
 
-// Preevaluate evaluates the policy for an ordinary action or use that has passed PrepareCheck,
-// so that Build need not. It ignores other inputs, and is safe for concurrent use.
-func (m *Machine) Preevaluate(input *Input) { m.Directory().preevaluate(input) }
-
 // preevaluate should directly follow the estimate, which has brought the same policies and entities
 // into the processor's cache. It leaves costly actions out, whose time would pass for that of a slow verifier.
 func (d *Directory) preevaluate(input *Input) {

@@ -35,8 +35,7 @@ func TestPreevaluatedResultIsUsedOnlyWhileItHolds(t *testing.T) {
 				test.before(h)
 			}
 			input := h.sign("ann", newAction("open", "gate/1"))
-			h.leader.PrepareCheck(input)
-			h.leader.Preevaluate(input)
+			h.leader.Verify(&Verification{Groups: [][]*Input{{input}}})
 			if isCached := h.leader.Directory().findPreevaluated(input) != nil; isCached != test.isCached {
 				t.Errorf("isCached = %t, expected %t", isCached, test.isCached)
 			}

@@ -5,13 +5,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
 const (
-	// maxInlineCost is the cost up to which a leader checks a change set while it builds the block.
+	// maxInlineCost is the cost up to which a member checks a change set while it builds the block.
 	maxInlineCost = 64
 	// notOrderedYet is the index of a governance request that is not in the log: no change is newer.
 	notOrderedYet = math.MaxUint64
@@ -90,66 +89,12 @@ func (e *executor) tryChangeSetOnce(encoded []byte, proposedAt uint64) (*changeR
 	return &result, nil
 }
 
-// PrepareInput reports whether a leader should pass input, which costs cost and
-// has passed Check, to Build now. For a large change set it first starts a check
-// in the background, one at a time, so that the leader's heartbeats go on. A member that times
-// the leader on input makes the same check, to learn how long a correct leader may leave it out.
-func (m *Machine) PrepareInput(input *Input, cost int) (isReady bool) {
-	if m.isSynchronous || cost <= maxInlineCost || input.request.Kind == certificate.RequestAction || input.isPrepared.Load() {
-		return true
-	}
-	if m.isPreparing.CompareAndSwap(false, true) {
-		go func() {
-			defer m.isPreparing.Store(false)
-			startedAt := time.Now()
-			m.Directory().runPrecheck(input)
-			input.prepareDuration.Store(int64(time.Since(startedAt)))
-			input.isPrepared.Store(true)
-		}()
-	}
-	return false
-}
-
-// GetCheckTime bounds the time for which a correct leader and then the voters check
-// the change set of i, which costs cost. It is 0 unless the change set is large.
-func (i *Input) GetCheckTime(cost int) time.Duration {
-	const unitTime = time.Millisecond // twice the time of scattered changes
-	if kind := i.request.Kind; cost <= MaxActionCost || kind != certificate.RequestGovernance && kind != certificate.RequestReview {
-		return 0
-	}
-	const checkCount = 3 // the leader's, the voters', and a margin
-	return max(time.Duration(cost)*unitTime, checkCount*time.Duration(i.prepareDuration.Load()))
-}
-
 // MayHoldChangeSet reports whether Preverify can take long for entries, however few they are.
 func MayHoldChangeSet(entries [][]byte) bool {
 	return slices.ContainsFunc(entries, func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
-		return err == nil && (summary.RequestKind == certificate.RequestGovernance || summary.RequestKind == certificate.RequestReview)
+		return err == nil && mayHoldChangeSet(summary.RequestKind)
 	})
-}
-
-// HoldsLargeChangeSet reports whether entries propose or review a change set that was uploaded in parts.
-func (d *Directory) HoldsLargeChangeSet(entries [][]byte) bool {
-	return slices.ContainsFunc(entries, func(entry []byte) bool {
-		summary, err := certificate.PeekEntry(entry)
-		if err != nil || summary.RequestKind != certificate.RequestGovernance && (summary.RequestKind != certificate.RequestReview || d.pendingSizes[governancePool] < certificate.PartSize) {
-			return false
-		}
-		request, err := certificate.ParseRequest(summary.Request)
-		if err != nil {
-			return false
-		}
-		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok {
-			request = pending.Request
-		}
-		return len(request.Parts) > 0
-	})
-}
-
-// HasCheckedChangeSet reports whether Preverify checked a change set, whose time MinCost does not cover.
-func (b *Body) HasCheckedChangeSet() bool {
-	return slices.ContainsFunc(b.inputs, func(input *Input) bool { return input.precheck.Load() != nil })
 }
 
 // ChangeSetCost returns the cost of the inputs whose change sets Preverify checked.

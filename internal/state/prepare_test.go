@@ -1,7 +1,6 @@
 package state
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 
@@ -19,12 +18,7 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 		input := h.uploadChangeSet(changes)
 		blockContext := h.getNextContext(blockInterval)
 		require.Value(h.leader.Check(input, h.now()))
-		if cost := h.leader.GetCost(input); h.leader.PrepareInput(input, cost) || input.GetCheckTime(cost) == 0 {
-			t.Fatalf("%s: PrepareInput returned true at once, or the check has no time", name)
-		}
-		for !h.leader.PrepareInput(input, h.leader.GetCost(input)) {
-			runtime.Gosched()
-		}
+		h.leader.Verify(&Verification{ChangeSets: []*Input{input}})
 		_, entries := h.leader.Build(nil, blockContext, []*Input{input})
 		body := h.voter.Preverify(entries)
 		count := testing.AllocsPerRun(1, func() {
@@ -32,7 +26,7 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 			h.leader.Build(nil, blockContext, []*Input{input})
 			require.Value(h.voter.Execute(nil, blockContext, body))
 		})
-		if count > maxAllocationCount || !MayHoldChangeSet(entries) || !body.HasCheckedChangeSet() {
+		if count > maxAllocationCount || !MayHoldChangeSet(entries) || body.ChangeSetCost() == 0 {
 			t.Errorf("%s: Build and Execute allocate %.0f times, expected at most %d", name, count, maxAllocationCount)
 		}
 		h.review("admin-1", h.submitInput(input, reviewRequired), true, reviewed)

@@ -90,6 +90,9 @@ func TestMemberRefusesADenialThatWouldApproveUnderRules3(t *testing.T) {
 	} else if !strings.Contains(err.Error(), "before the switch to version 4, which may approve it") {
 		t.Errorf("the refusal %q does not say that the switch may approve the request", err)
 	}
+	if built, _ := buildDraft(h.leader, nil, h.makeDraft(parseSource(h.sign("bob", newReview(pending, false))))); len(built.Layer.Ordered()) > 0 {
+		t.Error("a block ordered the denial from a Byzantine origin's batch")
+	}
 	h.review("dee", pending, false, certificate.ReasonReviewerDenied)
 }
 

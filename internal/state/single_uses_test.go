@@ -128,7 +128,7 @@ func TestPreevaluatedUseIsUsedOnlyWhileItHolds(t *testing.T) {
 			h := newHarness(t, setPolicy(preevaluatedPolicy+`permit (principal, action == Action::"approval.redeem", resource) unless { resource.frozen };`))
 			input := h.signCitation(h.submit("ann", newAction("open", "gate/1"), permitted))
 			h.leader.PrepareCheck(input)
-			h.leader.Preevaluate(input)
+			h.leader.Directory().preevaluate(input)
 			if result := h.leader.Directory().findPreevaluated(input); result == nil || !result.IsAllowed {
 				t.Fatalf("the cached result is %+v, expected a permit", result)
 			}

@@ -118,13 +118,13 @@ func (g *sizeGenerator) drawUseWithProof(approval *result) *Input {
 
 func (g *sizeGenerator) requireRoundTrip(message wire.Message) {
 	frame := wire.Encode(message)
-	if decoded, err := wire.Decode(frame, ParseInput); err != nil || len(frame) > transport.MaxFrameSize || !bytes.Equal(wire.Encode(decoded), frame) {
+	if decoded, err := wire.Decode(frame); err != nil || len(frame) > transport.MaxFrameSize || !bytes.Equal(wire.Encode(decoded), frame) {
 		g.t.Fatalf("a %s of %d bytes does not fit a frame or changes in a round trip: %v", wire.GetName(message), len(frame), err)
 	}
 }
 
-// Whatever a member admits must fit every length prefix on its way: those of a Forward, an
-// entry, a proposal, a certificate and a snapshot. The harness parses each entry, and replays each block.
+// Whatever a member admits must fit every length prefix on its way: those of a batch, an
+// entry, a block, a certificate and a snapshot. The harness parses each entry, and replays each block.
 func TestEveryAdmittedInputCanBeEncoded(t *testing.T) {
 	principal, maxInputSize := makeLongName(certificate.MaxNameSize, 0), 0
 	rapid.Check(t, func(rt *rapid.T) {
@@ -138,7 +138,7 @@ func TestEveryAdmittedInputCanBeEncoded(t *testing.T) {
 				rt.Fatalf("Check of a %s request: %v", input.request.Kind, err)
 			}
 			maxInputSize = max(maxInputSize, len(input.Bytes()))
-			g.requireRoundTrip(&wire.Forward[*Input]{Inputs: slices.Repeat([]*Input{input}, MaxBlockCost/input.GetMinCost())})
+			g.requireRoundTrip(wire.NewBatch(wire.ViewID{}, 0, slices.Repeat(wire.Inputs{input.Bytes()}, wire.MaxBatchSize/wire.GetUnitCount(len(input.Bytes())))))
 			for _, committed := range g.commit(blockInterval, input) {
 				require.Value(certificate.ParseCertificate(g.chain.Prove(committed.index).Encode()))
 				g.results = append(g.results, committed)

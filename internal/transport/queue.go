@@ -12,11 +12,11 @@ type Class uint8
 
 // The traffic classes.
 const (
-	// Consensus carries proposals, votes and view changes.
+	// Consensus carries cuts, manifests, votes and view changes.
 	Consensus Class = iota
 	// Blocks carries the retrieval of missed blocks.
 	Blocks
-	// Requests carries forwarded client requests.
+	// Requests carries batches and forwarded requests.
 	Requests
 	classCount
 )

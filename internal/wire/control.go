@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -70,6 +69,10 @@ type Heartbeat struct {
 	CommittedHeight                     uint64
 	// PreparedHeight is the height of the sender's last prepare vote in View.
 	PreparedHeight uint64
+	// CutHeight is the height up to which the sender holds every cut of View.
+	CutHeight uint64
+	// NextCutHash is the hash of its cut above CommittedHeight, or zero.
+	NextCutHash certificate.Hash
 	// Fence is the height that must be committed before the sender, which has restarted, signs prepare votes in View, or 0.
 	Fence uint64
 	// SentAt is the sender's monotonic time. Echo is the SentAt last received
@@ -81,9 +84,7 @@ type Heartbeat struct {
 	BlockCost uint32
 	// WriteDelay is how long its WAL writes usually take.
 	WriteDelay time.Duration
-	// UnitDelay is how long it takes to verify one unit of cost, or 0 if it has not measured that.
-	UnitDelay time.Duration
-	Watermark *certificate.SignedStatement
+	Watermark  *certificate.SignedStatement
 }
 
 func (*Heartbeat) messageType() messageType { return typeHeartbeat }
@@ -99,12 +100,13 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.NeedsCommitVotes)
 	codec.AddBool(builder, m.IsIdle)
 	for _, value := range [...]uint64{
-		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight, m.Fence,
-		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay), uint64(m.UnitDelay),
+		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight, m.CutHeight, m.Fence,
+		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay),
 	} {
 		builder.AddUint64(value)
 	}
 	builder.AddUint32(m.BlockCost)
+	builder.AddBytes(m.NextCutHash[:])
 	codec.AddOptional(builder, m.Watermark, (*certificate.SignedStatement).Write)
 }
 
@@ -114,9 +116,9 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
 		codec.ReadBool(input, &m.NeedsPrepareVotes) && codec.ReadBool(input, &m.NeedsCommitVotes) &&
 		codec.ReadBool(input, &m.IsIdle) && input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
-		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) && input.ReadUint64(&m.Fence) &&
+		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) && input.ReadUint64(&m.CutHeight) && input.ReadUint64(&m.Fence) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
-		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.UnitDelay) && input.ReadUint32(&m.BlockCost) &&
+		codec.ReadInt64(input, &m.WriteDelay) && input.ReadUint32(&m.BlockCost) && input.CopyBytes(m.NextCutHash[:]) &&
 		codec.ReadOptional(input, &m.Watermark, (*certificate.SignedStatement).Read)
 }
 
@@ -162,55 +164,4 @@ func (m *Blocks) read(input *cryptobyte.String) bool {
 		*block = new(certificate.Block)
 		return (*block).Read(input)
 	})
-}
-
-// ForwardMode says what the receiver of a Forward does with its inputs.
-type ForwardMode uint8
-
-// The modes of a Forward.
-const (
-	// ForwardToLeader asks the leader to order the inputs.
-	ForwardToLeader ForwardMode = iota
-	// ForwardTimedBroadcast asks every member to forward and time the inputs.
-	ForwardTimedBroadcast
-	// ForwardTimed tells the leader that the sender is timing the inputs.
-	ForwardTimed
-)
-
-// Input is something to order. This package knows only its encoding.
-type Input interface{ Bytes() []byte }
-
-// Forward carries inputs that await ordering.
-type Forward[I Input] struct {
-	Mode   ForwardMode
-	Inputs []I
-}
-
-func (*Forward[I]) messageType() messageType { return typeForward }
-
-func (m *Forward[I]) estimateInputSize() (size int) {
-	for _, input := range m.Inputs {
-		size += 3 + len(input.Bytes())
-	}
-	return size
-}
-
-func (m *Forward[I]) write(builder *cryptobyte.Builder) {
-	builder.AddUint8(uint8(m.Mode))
-	codec.AddList(builder, m.Inputs, func(input *I, builder *cryptobyte.Builder) {
-		codec.AddBytes24(builder, (*input).Bytes()) // a request with a proof can exceed 64 KiB
-	})
-}
-
-func (m *Forward[I]) read(input *cryptobyte.String, parseInput func([]byte) (I, error)) bool {
-	return codec.ReadByte(input, &m.Mode) && m.Mode <= ForwardTimed &&
-		codec.ReadList(input, &m.Inputs, MaxInputCount, func(out *I, input *cryptobyte.String) bool {
-			var encoded []byte
-			if !codec.ReadBytes24(input, &encoded) {
-				return false
-			}
-			var err error
-			*out, err = parseInput(bytes.Clone(encoded)) // a queued input must not pin its whole frame
-			return err == nil
-		})
 }

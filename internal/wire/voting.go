@@ -7,30 +7,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// Proposal is a block with its leader's prepare vote.
-type Proposal struct {
-	Vote  certificate.SignedStatement
-	Block *certificate.Block
-	// Relayed lists the members that the leader expects their relays to reach.
-	Relayed []certificate.MemberID
-}
-
-func (*Proposal) messageType() messageType { return typeProposal }
-
-func (m *Proposal) write(builder *cryptobyte.Builder) {
-	m.Vote.Write(builder)
-	m.Block.Write(builder)
-	codec.AddList(builder, m.Relayed, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
-}
-
-func (m *Proposal) read(input *cryptobyte.String) bool {
-	m.Block = new(certificate.Block)
-	return m.Vote.Read(input) && m.Block.Read(input) &&
-		codec.ReadList(input, &m.Relayed, certificate.MaxMemberCount, func(id *certificate.MemberID, input *cryptobyte.String) bool {
-			return codec.ReadByte(input, id)
-		})
-}
-
 // Votes carries prepare and commit votes.
 type Votes struct {
 	Votes []certificate.SignedStatement

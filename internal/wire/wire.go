@@ -8,7 +8,6 @@ package wire
 import (
 	"fmt"
 	"reflect"
-	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -16,24 +15,18 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-const version = 4
+const version = 5
 
 // Limits on the contents of one message.
 const (
 	MaxStatementCount = 1024
 	MaxBlockCount     = 256
-	MaxInputCount     = 1024
 )
 
 // Message is one of the pointer types of this package.
 type Message interface {
 	messageType() messageType
 	write(*cryptobyte.Builder)
-}
-
-// readableMessage is every message but Forward, which needs a parser for its inputs.
-type readableMessage interface {
-	Message
 	read(*cryptobyte.String) bool
 }
 
@@ -41,7 +34,7 @@ type messageType uint8
 
 const (
 	typeHeartbeat messageType = iota + 1
-	typeProposal
+	typeCut
 	typeVotes
 	typeQC
 	typeViewChange
@@ -57,25 +50,40 @@ const (
 	typeBundle
 	typeClockRequest
 	typeClockReply
+	typeBatch
+	typeManifest
+	typeAck
+	typeManifestQC
+	typeCutRequest
+	typeManifestRequest
+	typeBatchRequest
 )
 
-var constructors = map[messageType]func() readableMessage{
-	typeHeartbeat:       func() readableMessage { return new(Heartbeat) },
-	typeProposal:        func() readableMessage { return new(Proposal) },
-	typeVotes:           func() readableMessage { return new(Votes) },
-	typeQC:              func() readableMessage { return new(QC) },
-	typeViewChange:      func() readableMessage { return new(ViewChange) },
-	typeNewView:         func() readableMessage { return new(NewView) },
-	typeGossip:          func() readableMessage { return new(Gossip) },
-	typeBlockRequest:    func() readableMessage { return new(BlockRequest) },
-	typeBlocks:          func() readableMessage { return new(Blocks) },
-	typeRecoveryRequest: func() readableMessage { return new(RecoveryRequest) },
-	typeRecoveryReply:   func() readableMessage { return new(RecoveryReply) },
-	typeCosignature:     func() readableMessage { return new(Cosignature) },
-	typeBundle:          func() readableMessage { return new(Bundle) },
-	typeQCRequest:       func() readableMessage { return new(QCRequest) },
-	typeClockRequest:    func() readableMessage { return new(ClockRequest) },
-	typeClockReply:      func() readableMessage { return new(ClockReply) },
+var constructors = map[messageType]func() Message{
+	typeHeartbeat:       func() Message { return new(Heartbeat) },
+	typeCut:             func() Message { return new(Cut) },
+	typeForward:         func() Message { return new(Forward) },
+	typeBatch:           func() Message { return new(Batch) },
+	typeManifest:        func() Message { return new(Manifest) },
+	typeAck:             func() Message { return new(Ack) },
+	typeManifestQC:      func() Message { return new(ManifestQC) },
+	typeCutRequest:      func() Message { return new(CutRequest) },
+	typeManifestRequest: func() Message { return new(ManifestRequest) },
+	typeBatchRequest:    func() Message { return new(BatchRequest) },
+	typeVotes:           func() Message { return new(Votes) },
+	typeQC:              func() Message { return new(QC) },
+	typeViewChange:      func() Message { return new(ViewChange) },
+	typeNewView:         func() Message { return new(NewView) },
+	typeGossip:          func() Message { return new(Gossip) },
+	typeBlockRequest:    func() Message { return new(BlockRequest) },
+	typeBlocks:          func() Message { return new(Blocks) },
+	typeRecoveryRequest: func() Message { return new(RecoveryRequest) },
+	typeRecoveryReply:   func() Message { return new(RecoveryReply) },
+	typeCosignature:     func() Message { return new(Cosignature) },
+	typeBundle:          func() Message { return new(Bundle) },
+	typeQCRequest:       func() Message { return new(QCRequest) },
+	typeClockRequest:    func() Message { return new(ClockRequest) },
+	typeClockReply:      func() Message { return new(ClockReply) },
 }
 
 // Encode returns the frame for message.
@@ -93,14 +101,21 @@ func EstimateSize(message Message) int {
 	const statementSize = 136
 	size := 2 * statementSize
 	switch message := message.(type) {
-	case *Proposal:
-		size += message.Block.EncodedSize() + len(message.Relayed)
+	case *Cut:
+		size += len(message.InheritedPart) + (10+len(certificate.Hash{}))*len(message.Entries)
+		for _, group := range message.Inline {
+			size += 3 + group.Inputs.countBytes()
+		}
 	case *Blocks:
 		for _, block := range message.Blocks {
 			size += block.EncodedSize()
 		}
-	case interface{ estimateInputSize() int }:
-		size += message.estimateInputSize()
+	case *Forward:
+		size += message.Inputs.countBytes()
+	case *Batch:
+		size += message.Inputs.countBytes()
+	case *ManifestQC:
+		size += (1 + len(certificate.Signature{})) * len(message.Signatures)
 	case *Votes:
 		size += statementSize * len(message.Votes)
 	case *QC:
@@ -111,28 +126,20 @@ func EstimateSize(message Message) int {
 	return size
 }
 
-// Decode is the inverse of Encode. It calls parseInput for each input of a Forward.
-func Decode[I Input](frame []byte, parseInput func([]byte) (I, error)) (Message, error) {
+// Decode is the inverse of Encode.
+func Decode(frame []byte) (Message, error) {
 	if len(frame) < 2 {
 		return nil, fmt.Errorf("malformed member message: %d bytes", len(frame))
 	}
 	if frame[0] != version {
-		return nil, fmt.Errorf("member message version %d is not supported, expected %d", frame[0], version)
+		return nil, fmt.Errorf("member message version %d is not supported, expected %d; all members must run releases with the same member protocol", frame[0], version)
 	}
-	var (
-		message Message
-		read    func(*cryptobyte.String) bool
-	)
-	if construct, isKnown := constructors[messageType(frame[1])]; isKnown {
-		readable := construct()
-		message, read = readable, readable.read
-	} else if messageType(frame[1]) == typeForward {
-		forward := new(Forward[I])
-		message, read = forward, func(input *cryptobyte.String) bool { return forward.read(input, parseInput) }
-	} else {
+	construct, isKnown := constructors[messageType(frame[1])]
+	if !isKnown {
 		return nil, fmt.Errorf("unknown member message type %d", frame[1])
 	}
-	if err := codec.Parse("member message", frame[2:], read); err != nil {
+	message := construct()
+	if err := codec.Parse("member message", frame[2:], message.read); err != nil {
 		return nil, fmt.Errorf("%s: %w", GetName(message), err)
 	}
 	return message, nil
@@ -147,7 +154,4 @@ func readStatements(input *cryptobyte.String, out *[]certificate.SignedStatement
 }
 
 // GetName returns the name of message's type, such as "Heartbeat".
-func GetName(message Message) string {
-	name, _, _ := strings.Cut(reflect.TypeOf(message).Elem().Name(), "[") // without a type argument
-	return name
-}
+func GetName(message Message) string { return reflect.TypeOf(message).Elem().Name() }

@@ -9,10 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 var updateFixtures = flag.Bool("update", false, "rewrite the golden fixtures in testdata")
@@ -24,17 +22,23 @@ func makeSamples() []Message {
 		return certificate.SignedStatement{Statement: statement, Signer: 5, Signature: certificate.Signature{6}}
 	}
 	vote, viewChange, watermark := sign(certificate.KindPrepare), sign(certificate.KindViewChange), sign(certificate.KindWatermark)
-	rejoin, cosignature := sign(certificate.KindRejoin), sign(certificate.KindCheckpoint)
-	viewChange.LockView, cosignature.Epoch, rejoin.View, rejoin.Height = 1, 0, 0, 0
+	cosignature := sign(certificate.KindCheckpoint)
+	viewChange.LockView, cosignature.Epoch = 1, 0
 	qc := &certificate.QC{Statement: vote.Statement, Signers: []certificate.MemberID{0, 9}, Signatures: []certificate.Signature{{7}, {8}}}
 	block := &certificate.Block{Header: certificate.Header{Epoch: 1, Height: 3, Time: 9, Sealed: true}, Entries: [][]byte{{1, 2}, {3}}}
+	view, inputs := ViewID{Epoch: 1, View: 2}, Inputs{{1, 2}, {3}}
+	batch := NewBatch(view, 3, inputs)
+	manifest := Manifest{ViewID: view, Origin: 3, Sequence: 4, Batches: []BatchID{batch.GetID()}}
 	return []Message{
 		&Heartbeat{
 			State: StateObserver, Availability: AvailabilityStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5, Fence: 13,
-			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, UnitDelay: 10, BlockCost: 11, Watermark: &watermark,
+			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, CutHeight: 10, NextCutHash: certificate.Hash{14}, BlockCost: 11, Watermark: &watermark,
 			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true,
 		},
-		&Proposal{Vote: vote, Block: block, Relayed: []certificate.MemberID{8, 9}},
+		&Cut{
+			ViewID: view, Height: 3, Time: 4, DefersRejoins: true, DefersRedemptions: true, Entries: []Entry{manifest.GetEntry(), {Origin: 9, Sequence: 1}},
+			Inline: []InlineGroup{{Origin: 1, Inputs: inputs}}, InheritedPart: []byte{5}, Signature: certificate.Signature{6},
+		},
 		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}, DefersCommit: true},
 		&QC{QC: *qc},
 		&ViewChange{Statement: viewChange, Lock: qc},
@@ -42,7 +46,7 @@ func makeSamples() []Message {
 		&Gossip{Statements: []certificate.SignedStatement{vote}},
 		&BlockRequest{Hash: certificate.Hash{1}, AboveHeight: 2},
 		&Blocks{Blocks: []*certificate.Block{block}},
-		&Forward[*state.Input]{Mode: ForwardTimed, Inputs: []*state.Input{state.NewRejoinInput(rejoin)}},
+		&Forward{Inputs: inputs},
 		&RecoveryRequest{Nonce: certificate.Hash{1}, Epoch: 2},
 		&RecoveryReply{
 			Nonce: certificate.Hash{1}, Statements: []certificate.SignedStatement{watermark}, CommitQC: qc,
@@ -53,20 +57,27 @@ func makeSamples() []Message {
 		&Bundle{QC: *qc},
 		&ClockRequest{RequestedAt: 1},
 		&ClockReply{RequestedAt: 1, SteadyTime: 2, CouncilTime: 3},
+		batch,
+		&manifest,
+		&Ack{ManifestHash: manifest.Hash(), Signature: certificate.Signature{1}},
+		&ManifestQC{Manifest: manifest, Signatures: []MemberSignature{{Signer: 1, Signature: certificate.Signature{2}}}},
+		&CutRequest{ViewID: view, AboveHeight: 3, DemandedHeight: 4},
+		&ManifestRequest{Entry: manifest.GetEntry()},
+		&BatchRequest{Origin: 3, ID: batch.GetID()},
 	}
 }
 
 func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
-	const path = "testdata/messages-v4.txt"
+	const path = "testdata/messages-v5.txt"
 	var listing strings.Builder
 	for _, message := range makeSamples() {
-		if decoded, err := Decode(Encode(message), state.ParseInput); err != nil || !reflect.DeepEqual(decoded, message) {
+		if decoded, err := Decode(Encode(message)); err != nil || !reflect.DeepEqual(decoded, message) {
 			t.Errorf("%+v decodes to %+v, %v", message, decoded, err)
 		}
 		fmt.Fprintf(&listing, "*wire.%s %x\n", GetName(message), Encode(message))
 	}
-	if len(makeSamples()) != len(constructors)+1 { // Forward has no constructor
-		t.Errorf("%d samples cover %d message types", len(makeSamples()), len(constructors)+1)
+	if len(makeSamples()) != len(constructors) {
+		t.Errorf("%d samples cover %d message types", len(makeSamples()), len(constructors))
 	}
 	if *updateFixtures {
 		if err := os.WriteFile(path, []byte(listing.String()), 0o600); err != nil {
@@ -83,7 +94,13 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 		{version, 0}, {version, 255},
 		Encode(&Heartbeat{State: StateObserver + 1}),
 		Encode(&Heartbeat{Echo: -1}),
-		Encode(&Forward[*state.Input]{Mode: ForwardTimed + 1}),
+		Encode(&Forward{Inputs: make(Inputs, MaxInlineSize+1)}),
+		Encode(&Batch{Inputs: Inputs{make([]byte, MaxBatchSize*UnitSize+1)}}),
+		Encode(&Manifest{Batches: make([]BatchID, MaxBatchCount+1)}),
+		Encode(&Manifest{Batches: slices.Repeat([]BatchID{{Size: MaxBatchSize}}, MaxManifestSize/MaxBatchSize+1)}),
+		Encode(&Cut{Entries: make([]Entry, 2)}),
+		Encode(&Cut{Inline: make([]InlineGroup, 2)}),
+		Encode(&Cut{Inline: []InlineGroup{{Origin: 0, Inputs: make(Inputs, MaxInlineSize)}, {Origin: 1, Inputs: make(Inputs, 1)}}}),
 		Encode(&Votes{Votes: make([]certificate.SignedStatement, 1)}),
 		Encode(&Votes{Votes: slices.Repeat([]certificate.SignedStatement{{Statement: certificate.Statement{Kind: certificate.KindCommit}}}, MaxStatementCount+1)}),
 		Encode(&Blocks{Blocks: slices.Repeat([]*certificate.Block{{}}, MaxBlockCount+1)}),
@@ -96,27 +113,9 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 		}
 	}
 	for _, frame := range malformed {
-		if message, err := Decode(frame, state.ParseInput); err == nil {
+		if message, err := Decode(frame); err == nil {
 			t.Errorf("%.100x decodes to a %T", frame, message)
 		}
-	}
-}
-
-// A member keeps inputs for seconds, and must not keep their large frames with them.
-func TestForwardedInputDoesNotAliasFrame(t *testing.T) {
-	input := state.NewRejoinInput(certificate.SignedStatement{Statement: certificate.Statement{Kind: certificate.KindRejoin, Epoch: 1}})
-	request := certificate.Request{
-		Kind: certificate.RequestAction, ID: certificate.MakeRequestID(time.UnixMilli(1), [10]byte{}), Principal: "eng-0000", Action: "a", Resource: "r",
-	}
-	requestInput, err := state.NewRequestInput(request.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	frame := Encode(&Forward[*state.Input]{Inputs: []*state.Input{input, requestInput}})
-	original := bytes.Clone(frame)
-	decoded, err := Decode(frame, state.ParseInput)
-	if clear(frame); err != nil || !bytes.Equal(Encode(decoded), original) {
-		t.Fatalf("the inputs changed with their frame (decode error: %v)", err)
 	}
 }
 
@@ -125,7 +124,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(Encode(message))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if message, err := Decode(frame, state.ParseInput); err == nil && !bytes.Equal(Encode(message), frame) {
+		if message, err := Decode(frame); err == nil && !bytes.Equal(Encode(message), frame) {
 			t.Fatalf("a %T has two encodings: %x and %x", message, frame, Encode(message))
 		}
 	})

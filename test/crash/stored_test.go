@@ -69,7 +69,7 @@ func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
 	c.waitUntilLogged(proof)
 }
 
-// A leader proposes a submitted proof at once, and so forwards it to nobody.
+// A leader puts a submitted proof in its own cut, and so forwards it to nobody.
 func TestLeaderWithoutQuorumStoresASubmittedProof(t *testing.T) {
 	c := startCouncil(t, newTemplate(t), 1)
 	leaderClient := client.New(c.council, client.Options{

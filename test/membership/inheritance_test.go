@@ -167,23 +167,19 @@ func (m *filteredMember) FilterOutgoing(to certificate.MemberID, message wire.Me
 	return m.filter(m, to, message)
 }
 
-// forgeProposal returns the first block's proposal with other entries, under a matching header and a valid signature.
-func (m *filteredMember) forgeProposal(original *wire.Proposal, entries [][]byte) *wire.Proposal {
-	forged := &wire.Proposal{Vote: original.Vote, Block: &certificate.Block{Header: original.Block.Header, Entries: entries}}
-	log := slices.Concat(m.directory.GenesisEntries, entries)
-	forged.Block.LogSize, forged.Block.Root = uint64(len(log)), memberdir.ComputeRoot(log)
-	forged.Vote.Hash = forged.Block.Hash()
-	forged.Vote.Signature = certificate.Signature(ed25519.Sign(m.directory.SigningKeys[0], forged.Vote.SigningBytes(m.directory.Council.ID())))
-	return forged
+// forgeCut returns a cut with another inherited part, under a valid signature.
+func (m *filteredMember) forgeCut(original *wire.Cut, part []byte) *wire.Cut {
+	forged := *original
+	forged.InheritedPart = part
+	forged.Signature = certificate.Signature(ed25519.Sign(m.directory.SigningKeys[0], wire.GetOrderingBytes(m.directory.Council.ID(), forged.Hash())))
+	return &forged
 }
 
 func TestSuccessorReplacesALeaderThatAltersOrWithholdsAPart(t *testing.T) {
 	t.Parallel()
-	for name, forgeEntries := range map[string]func(entries [][]byte) [][]byte{
-		"alters": func(entries [][]byte) [][]byte {
-			return append([][]byte{bytes.Replace(entries[0], []byte("pump/"), []byte("dump/"), 1)}, entries[1:]...)
-		},
-		"withholds": func([][]byte) [][]byte { return nil },
+	for name, forgePart := range map[string]func(part []byte) []byte{
+		"alters":    func(part []byte) []byte { return bytes.Replace(part, []byte("pump/"), []byte("dump/"), 1) },
+		"withholds": func([]byte) []byte { return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -191,15 +187,15 @@ func TestSuccessorReplacesALeaderThatAltersOrWithholdsAPart(t *testing.T) {
 			var attacker atomic.Pointer[filteredMember]
 			var forgedCount atomic.Int64
 			s.runMembers(func(sender *filteredMember, to certificate.MemberID, message wire.Message) bool {
-				proposal, isProposal := message.(*wire.Proposal)
-				if isProposal {
+				cut, isCut := message.(*wire.Cut)
+				if isCut {
 					attacker.CompareAndSwap(nil, sender)
 				}
 				if sender != attacker.Load() {
 					return true
 				}
-				if isProposal && proposal.Block.Height == 1 {
-					sender.SendUnfiltered(to, sender.forgeProposal(proposal, forgeEntries(proposal.Block.Entries)))
+				if isCut && cut.Height == 1 {
+					sender.SendUnfiltered(to, sender.forgeCut(cut, forgePart(cut.InheritedPart)))
 					forgedCount.Add(1)
 				}
 				// It keeps sending heartbeats, and sends no vote that would convict it.
@@ -209,7 +205,7 @@ func TestSuccessorReplacesALeaderThatAltersOrWithholdsAPart(t *testing.T) {
 			}, 0, 1, 2, 3)
 			s.requireInheritedState()
 			if forgedCount.Load() == 0 {
-				t.Error("no leader sent a forged proposal")
+				t.Error("no leader sent a forged cut")
 			}
 		})
 	}
@@ -224,8 +220,8 @@ func TestSuccessorResumesLoadingAfterARestartAndAdmitsALateMember(t *testing.T) 
 		if sender.Status().Height == lastHeight {
 			advancedMember.CompareAndSwap(nil, sender)
 		}
-		proposal, isProposal := message.(*wire.Proposal)
-		return !isProposal || proposal.Block.Height <= lastHeight
+		cut, isCut := message.(*wire.Cut)
+		return !isCut || cut.Height <= lastHeight
 	}, 0, 1, 2)
 	require.WaitUntil(t, counciltest.Timeout, "a member has committed two parts", func() bool { return advancedMember.Load() != nil })
 	s.runAs("eng-0000", exitUnknown, "request", "--action", "breaker.close", "--resource", leasedResource, "--timeout", "1s")

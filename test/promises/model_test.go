@@ -29,7 +29,7 @@ func newGovernanceLog(t *testing.T) *governanceLog {
 	genesis := mustSucceed(state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, Rules: certificate.LatestRules}))
 	chain := chaintest.New(t, 4, genesis...)
 	return &governanceLog{
-		t: t, council: chain.Council, machine: mustSucceed(state.New(chain.Council, chain.Entries, state.Options{IsSynchronous: true})),
+		t: t, council: chain.Council, machine: mustSucceed(state.New(chain.Council, chain.Entries, state.Options{})),
 		block: state.BlockContext{Epoch: 1, Time: chaintest.GenesisTime, FirstIndex: chain.Tip.LogSize},
 	}
 }

@@ -49,7 +49,7 @@ const (
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
 	storagePackages   = formatPackages + "internal/ledger/logstore internal/disk "
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
-	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/relay internal/replica "
+	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/ordering internal/relay internal/replica "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/admission internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
@@ -72,6 +72,7 @@ var layers = []layer{
 	{"internal/consensus internal/peers", consensusPackages},
 	{"internal/pacemaker internal/relay", consensusPackages + "internal/peers"},
 	{"internal/mempool", consensusPackages + "internal/roundrobin"},
+	{"internal/ordering", consensusPackages + "internal/roundrobin internal/mempool internal/peers internal/pacemaker"},
 	{"internal/admission", consensusPackages + "internal/roundrobin internal/mempool"},
 	{"internal/ledger/logstore", storagePackages},
 	{"internal/ledger/archive", storagePackages + "internal/resolver"},
@@ -169,7 +170,7 @@ func TestArchitecturePageShowsTheDependencyGraph(t *testing.T) {
 // A simulation is reproducible from its seed only if the replica's caller
 // supplies all input, output, concurrency and randomness. Only the signer writes to a disk for it.
 func TestConsensusImportsNoSourceOfNondeterminism(t *testing.T) {
-	const deterministicPackages = "internal/admission internal/consensus/... internal/failover internal/mempool internal/pacemaker internal/peers internal/relay internal/replica internal/wire"
+	const deterministicPackages = "internal/admission internal/consensus/... internal/failover internal/mempool internal/ordering internal/pacemaker internal/peers internal/relay internal/replica internal/wire"
 	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall", modulePath + "internal/disk", modulePath + "internal/wal"}
 	for directory, imports := range listImports(t, "linux", "Imports") {
 		for _, importPath := range imports {

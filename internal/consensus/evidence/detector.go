@@ -45,7 +45,7 @@ type Detector struct {
 	// proofs holds the strongest for each key unless the log covers it, and newProofs those that await TakeNewProofs.
 	proofs, newProofs []*certificate.Evidence
 
-	// expected holds the hashes of recent proposals, QCs, committed blocks and log roots.
+	// expected holds the hashes of recently built blocks, QCs, committed blocks and log roots.
 	expected        *simplelru.LRU[slot, certificate.Hash]
 	committedHeight uint64
 
@@ -132,20 +132,16 @@ func (d *Detector) ObserveVerified(now time.Duration, statement *certificate.Sig
 	d.observe(now, statement.Signer, statement, originVerified)
 }
 
-// ObserveProposal is ObserveVerified for the leader's prepare vote on a proposal.
-func (d *Detector) ObserveProposal(now time.Duration, vote *certificate.SignedStatement) {
-	if key := getProposalSlot(&vote.Statement); !d.expected.Contains(key) {
+// ExpectVotes records the block that this member has built for the slot of vote. A vote for another one is gossiped at once.
+func (d *Detector) ExpectVotes(vote *certificate.Statement) {
+	if key := getBlockSlot(vote); !d.expected.Contains(key) {
 		d.expected.Add(key, vote.Hash)
-	}
-	if held, found := d.observe(now, vote.Signer, vote, originVerified); found {
-		held.getSignature().isProposal = true
-		d.recordQueued(held)
 	}
 }
 
 // ObserveQC is ObserveVerified and ObserveEffect for each vote of a QC.
 func (d *Detector) ObserveQC(now time.Duration, qc *certificate.QC) {
-	d.expected.Add(getProposalSlot(&qc.Statement), qc.Hash)
+	d.expected.Add(getBlockSlot(&qc.Statement), qc.Hash)
 	if qc.Kind == certificate.KindCommit {
 		d.expected.Add(getCommittedSlot(qc.Height), qc.Hash)
 	}

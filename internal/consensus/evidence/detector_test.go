@@ -65,12 +65,12 @@ func (n *network) runFor(duration time.Duration) {
 	}
 }
 
-// commit shows both members a block that member 0 proposed, and returns its commit vote and cosignature.
+// commit shows both members a block that they have built, and returns its commit vote and cosignature.
 func (n *network) commit(height uint64) (vote, cosignature certificate.Statement) {
 	header := &certificate.Header{Epoch: 1, Height: height, LogSize: height, Root: certificate.Hash{7}}
 	vote = certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: height, Hash: header.Hash()}
 	for _, detector := range n.detectors {
-		detector.ObserveProposal(n.now, n.sign(0, vote))
+		detector.ExpectVotes(&vote)
 		detector.ObserveCommit(header, vote.Hash)
 	}
 	vote.Kind = certificate.KindCommit
@@ -109,7 +109,7 @@ func listConflictingPairs(n *network) map[string][2]certificate.Statement {
 	newView := certificate.Statement{Kind: certificate.KindNewView, Epoch: 1, View: 1}
 	pairs := map[string][2]certificate.Statement{"hidden commit vote": {vote, viewChange}}
 	for name, statement := range map[string]certificate.Statement{
-		"committed block": vote, "view without a proposal": otherView, "view change": viewChange, "new view": newView, "cosignature": cosignature,
+		"committed block": vote, "view without a block": otherView, "view change": viewChange, "new view": newView, "cosignature": cosignature,
 	} {
 		pairs[name] = [2]certificate.Statement{statement, alterHash(statement)}
 	}
@@ -167,12 +167,13 @@ func TestVoteInQCIsComparedDespiteFullBacklog(t *testing.T) {
 	n.requireAccused(t, 30)
 }
 
-func TestSplitProposalIsFoundBeforeSettleTimeout(t *testing.T) {
+func TestVoteForAnotherBlockIsFoundBeforeSettleTimeout(t *testing.T) {
 	n := newNetwork(t)
-	proposal := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: 5}
-	n.detectors[0].ObserveProposal(n.now, n.sign(30, proposal))
-	n.detectors[1].ObserveProposal(n.now, n.sign(30, alterHash(proposal)))
-	n.send(0, 1, alterHash(proposal))
+	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: 5}
+	n.detectors[0].ExpectVotes(&vote)
+	n.detectors[1].ExpectVotes(&vote)
+	n.send(1, 30, vote)
+	n.send(0, 30, alterHash(vote))
 	if deadline := n.detectors[0].Deadline(); deadline > n.now {
 		t.Errorf("deadline %s, expected at most %s", deadline, n.now)
 	}

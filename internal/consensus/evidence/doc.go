@@ -1,7 +1,7 @@
 // Package evidence finds proof that a member signed two conflicting statements.
 //
 // A statement is settled if it agrees with the committed log: a vote for a block
-// that was proposed in its view and then committed, or a cosignature of a
+// that was built in its view and then committed, or a cosignature of a
 // committed root. Two settled statements never conflict. So every member retains
 // all statements and broadcasts those that do not settle, and one half of any
 // conflicting pair meets the other. Without a fault everything settles, and

@@ -40,7 +40,7 @@ type gossipState struct {
 	lookupCount int
 }
 
-func getProposalSlot(vote *certificate.Statement) slot {
+func getBlockSlot(vote *certificate.Statement) slot {
 	return slot{certificate.KindPrepare, vote.Rank()}
 }
 
@@ -62,7 +62,7 @@ func (d *Detector) compareWithLog(held *group) (isSettled, isContradicted bool) 
 	case statement.Kind == certificate.KindCheckpoint:
 		keys = []slot{getSlot(statement)}
 	default:
-		keys = []slot{getProposalSlot(statement), getCommittedSlot(statement.Height)}
+		keys = []slot{getBlockSlot(statement), getCommittedSlot(statement.Height)}
 	}
 	isSettled = true
 	for _, key := range keys {
@@ -74,15 +74,14 @@ func (d *Detector) compareWithLog(held *group) (isSettled, isContradicted bool) 
 	return isSettled, isContradicted
 }
 
-// isDisputed reports whether a statement is to be broadcast without waiting for
-// settleTimeout. A proposal is once any vote disagrees, since its leader may have equivocated.
+// isDisputed reports whether a statement is to be broadcast without waiting for settleTimeout.
 func (d *Detector) isDisputed(held record) bool {
-	isSettled, isContradicted := d.compareWithLog(held.group)
-	return isContradicted || !isSettled && held.getSignature().isProposal && len(d.store.slots[getSlot(&held.statement)]) > 1
+	_, isContradicted := d.compareWithLog(held.group)
+	return isContradicted
 }
 
 func (d *Detector) recordQueued(held record) {
-	if held.index == 0 || held.getSignature().isProposal {
+	if held.index == 0 {
 		d.gossip.isDue = d.gossip.isDue || d.isDisputed(held)
 	}
 }

@@ -20,7 +20,7 @@ type pinState struct {
 	unsaved []certificate.SignedStatement
 }
 
-// ObserveEffect reports that a statement which ObserveVerified or ObserveProposal has just taken determines the member's votes.
+// ObserveEffect reports that a statement which ObserveVerified has just taken determines the member's votes.
 func (d *Detector) ObserveEffect(now time.Duration, statement *certificate.SignedStatement) {
 	held, found := d.store.findInSlot(now, statement)
 	if found && held.statement == statement.Statement {

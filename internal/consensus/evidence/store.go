@@ -43,7 +43,7 @@ type signature struct {
 	value          certificate.Signature
 	signer, source certificate.MemberID
 
-	isVerified, isDiscarded, isQueued, isProposal, isArchived bool
+	isVerified, isDiscarded, isQueued, isArchived bool
 	// hasEffect and isPinned belong to pinState.
 	hasEffect, isPinned bool
 }

@@ -10,12 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -35,8 +36,9 @@ type Behavior struct {
 	attached chan struct{}
 	active   atomic.Pointer[[]faults.Fault]
 	delayed  chan delayedMessage
-	// lastProposal is the latest proposal sent or received: the template of forged messages.
-	lastProposal atomic.Pointer[wire.Proposal]
+	templates
+	censoredBatches *lru.Cache[wire.BatchID, struct{}]
+	lane            forgedLane
 	equivocator
 }
 
@@ -57,6 +59,11 @@ func New(directory *memberdir.Directory) (*Behavior, error) {
 		return nil, fmt.Errorf("member directory %s has no signing key", directory.Path)
 	}
 	b.key = directory.SigningKeys[0]
+	var err error
+	b.censoredBatches, err = lru.New[wire.BatchID, struct{}](maxCensoredBatchCount)
+	if err != nil {
+		return nil, err
+	}
 	for _, peer := range membership.Members() {
 		if peer.ID != b.self {
 			b.peers = append(b.peers, peer.ID)
@@ -89,6 +96,7 @@ func (b *Behavior) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { b.runFlood(ctx) })
+	group.Go(func() { b.runBatchFlood(ctx) })
 	for {
 		select {
 		case next := <-b.delayed:
@@ -116,18 +124,25 @@ func (b *Behavior) Attach(network member.Network) {
 
 // FilterOutgoing implements member.Interceptor.
 func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message) bool {
-	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		defer b.lastProposal.Store(proposal)
+	b.recordTemplate(message)
+	if manifest, isManifest := message.(*wire.Manifest); isManifest && manifest.Origin == b.self {
+		return b.filterOwnManifest(manifest)
 	}
 	if len(*b.active.Load()) == 0 {
 		return true
 	}
 	switch message := message.(type) {
-	case *wire.Proposal:
-		return b.filterProposal(to, message)
+	case *wire.Cut:
+		return b.filterCut(to, message)
+	case *wire.Batch:
+		return message.Origin == b.self && b.findFault(faults.BatchFlood) == nil || message.Origin != b.self && b.filterRelayed(to, message)
+	case *wire.ManifestQC:
+		return message.Origin == b.self || b.filterRelayed(to, message)
+	case *wire.Ack:
+		return b.findFault(faults.MuteLeader, faults.SlowLeader, faults.Censorship, faults.WithholdRequests) == nil
 	case *wire.Votes:
 		return b.filterVotes(to, message)
-	case *wire.QC, *wire.Bundle:
+	case *wire.QC, *wire.Bundle, *wire.Manifest:
 		return b.filterRelayed(to, message)
 	case *wire.Blocks:
 		return b.filterBlocks(to, message)
@@ -143,20 +158,26 @@ func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message)
 	return true
 }
 
-func (b *Behavior) filterProposal(to certificate.MemberID, proposal *wire.Proposal) bool {
-	if proposal.Vote.Signer != b.self {
-		return b.filterRelayed(to, proposal)
+func (b *Behavior) filterCut(to certificate.MemberID, cut *wire.Cut) bool {
+	if b.network.Status().Leader != b.self {
+		return b.filterRelayed(to, cut)
 	}
 	fault := b.findFault(faults.MuteLeader, faults.SlowLeader, faults.Equivocation)
 	switch {
 	case fault == nil:
 		return true
 	case fault.Kind == faults.SlowLeader:
-		b.sendLater(fault.Delay(), to, proposal)
+		b.sendLater(fault.Delay(), to, cut)
 	case fault.Kind == faults.Equivocation:
-		b.equivocateProposal(proposal)
+		b.equivocateCut(to, cut)
 	}
 	return false
+}
+
+func (b *Behavior) sendToAll(message wire.Message) {
+	for _, peer := range b.peers {
+		b.network.SendUnfiltered(peer, message)
+	}
 }
 
 func (b *Behavior) filterVotes(to certificate.MemberID, votes *wire.Votes) bool {
@@ -188,34 +209,15 @@ func (b *Behavior) sendLater(delay time.Duration, to certificate.MemberID, messa
 }
 
 // FilterIncoming implements member.Interceptor.
-func (b *Behavior) FilterIncoming(_ certificate.MemberID, message wire.Message) bool {
-	switch message := message.(type) {
-	case *wire.Proposal:
-		// Other flooders' proposals are invalid, and far above the current view.
-		if message.Vote.View < farFuture {
-			b.lastProposal.Store(&wire.Proposal{Vote: message.Vote, Block: message.Block})
-		}
-	case *mempool.Forward:
-		if message.Mode == wire.ForwardTimedBroadcast && b.findFault(faults.DropRelayed) != nil {
-			return false
-		}
-		if b.findFault(faults.Censorship) != nil {
-			message.Inputs = slices.DeleteFunc(message.Inputs, b.isCensored)
-		}
+func (b *Behavior) FilterIncoming(from certificate.MemberID, message wire.Message) bool {
+	b.recordTemplate(message)
+	if ack, isAck := message.(*wire.Ack); isAck {
+		b.collectAck(from, ack)
 	}
-	return true
+	return b.findFault(faults.Censorship) == nil || b.censorIncoming(message)
 }
 
 // FilterSubmitted implements member.Interceptor.
 func (b *Behavior) FilterSubmitted(input *state.Input) bool {
 	return b.findFault(faults.WithholdRequests) == nil && !b.isCensored(input)
-}
-
-// isCensored recognizes a censored request by its content, whoever forwards it.
-func (b *Behavior) isCensored(input *state.Input) bool {
-	fault, request := b.findFault(faults.Censorship), input.Request()
-	if fault == nil || request == nil {
-		return false
-	}
-	return request.Principal == fault.Principal || b.sites[workload.ChooseSite(request.ID, len(b.sites))] == fault.Site
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,9 +15,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/byzantine"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -42,7 +43,7 @@ func newBehavior(t *testing.T, fault faults.Fault, receive func(certificate.Memb
 	}
 	behavior.SetFaults([]faults.Fault{fault})
 	behavior.Attach(fakeNetwork(func(to certificate.MemberID, frame []byte) {
-		message, err := mempool.DecodeMessage(frame)
+		message, err := wire.Decode(frame)
 		if err != nil {
 			t.Errorf("member %d got a malformed frame: %v", to, err)
 		}
@@ -51,10 +52,81 @@ func newBehavior(t *testing.T, fault faults.Fault, receive func(certificate.Memb
 	return behavior, chain
 }
 
-func newProposal(chain *chaintest.Chain, signer certificate.MemberID) *wire.Proposal {
+func newVote(chain *chaintest.Chain, signer certificate.MemberID) certificate.SignedStatement {
 	block := chain.Append(time.Second, []byte("an entry that is longer than its framing"))
-	vote := chain.Sign(signer, certificate.Statement{Kind: certificate.KindPrepare, Epoch: block.Epoch, Height: block.Height, Hash: block.Hash()})
-	return &wire.Proposal{Vote: vote, Block: block}
+	return chain.Sign(signer, certificate.Statement{Kind: certificate.KindPrepare, Epoch: block.Epoch, Height: block.Height, Hash: block.Hash()})
+}
+
+func newRequest(principal string) []byte {
+	request := certificate.Request{
+		Kind: certificate.RequestAction, ID: certificate.MakeRequestID(time.Now(), [10]byte{}), Principal: principal, Action: "open", Resource: "gate/1",
+	}
+	return request.Encode()
+}
+
+func newCut() *wire.Cut {
+	return &wire.Cut{Height: 1, Inline: []wire.InlineGroup{{Inputs: wire.Inputs{newRequest("eng-0000")}}}}
+}
+
+// newBatch returns a batch of origin, which has another member's inputs unless that is 0.
+func newBatch(origin certificate.MemberID) *wire.Batch {
+	return wire.NewBatch(wire.ViewID{}, origin, wire.Inputs{newRequest("eng-0000"), newRequest("eng-0001")})
+}
+
+func isValidOrdering(chain *chaintest.Chain, hash certificate.Hash, signature certificate.Signature) bool {
+	return certificate.VerifySignature(chain.Council.Membership().Members()[0].SigningKey, wire.GetOrderingBytes(chain.Council.ID(), hash), signature)
+}
+
+func TestEquivocatingLeaderSignsTwoCuts(t *testing.T) {
+	received := map[certificate.MemberID]*wire.Cut{}
+	behavior, chain := newBehavior(t, faults.Fault{Kind: faults.Equivocation}, func(to certificate.MemberID, message wire.Message) {
+		received[to] = message.(*wire.Cut)
+	})
+	cut := newCut()
+	if behavior.FilterOutgoing(1, cut) || behavior.FilterOutgoing(2, cut) || received[2].Hash() != cut.Hash() ||
+		received[1].Hash() == cut.Hash() || !isValidOrdering(chain, received[1].Hash(), received[1].Signature) {
+		t.Errorf("the members got %v, expected the original cut for member 2 and another valid one for member 1", received)
+	}
+}
+
+func TestCensorshipDropsInlineInputsAndManifestQCs(t *testing.T) {
+	behavior, _ := newBehavior(t, faults.Fault{Kind: faults.Censorship, Principal: "eng-0000"}, nil)
+	censored, other := newBatch(1), wire.NewBatch(wire.ViewID{}, 2, wire.Inputs{newRequest("eng-0001")})
+	forward := &wire.Forward{Inputs: slices.Clone(censored.Inputs)}
+	if !behavior.FilterIncoming(1, forward) || len(forward.Inputs) != 1 || !bytes.Equal(forward.Inputs[0], censored.Inputs[1]) {
+		t.Errorf("the forward has %d inputs, expected only that of eng-0001", len(forward.Inputs))
+	}
+	for batch, isAllowed := range map[*wire.Batch]bool{censored: false, other: true} {
+		behavior.FilterIncoming(batch.Origin, batch)
+		qc := &wire.ManifestQC{Manifest: wire.Manifest{Origin: batch.Origin, Batches: []wire.BatchID{batch.GetID()}}}
+		require.Equal(t, "whether the QC is passed on", behavior.FilterIncoming(3, qc), isAllowed)
+	}
+	require.Equal(t, "whether an acknowledgement is sent", behavior.FilterOutgoing(1, &wire.Ack{}), false)
+}
+
+func TestBatchFloodCertifiesForgedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		received := make(chan wire.Message, 16)
+		behavior, chain := newBehavior(t, faults.Fault{Kind: faults.BatchFlood, Rate: 1000}, func(to certificate.MemberID, message wire.Message) {
+			if to == 1 {
+				received <- message
+			}
+		})
+		behavior.FilterIncoming(1, newCut())
+		require.Equal(t, "whether the replica's manifest is sent", behavior.FilterOutgoing(1, &wire.Manifest{Sequence: 7}), false)
+		ctx, cancel := context.WithTimeout(t.Context(), 150*time.Millisecond)
+		defer cancel()
+		behavior.Run(ctx)
+		manifest, batch := (<-received).(*wire.Manifest), (<-received).(*wire.Batch)
+		for _, signer := range []certificate.MemberID{3, 3, 1} {
+			behavior.FilterIncoming(signer, &wire.Ack{ManifestHash: manifest.Hash()})
+		}
+		qc := (<-received).(*wire.ManifestQC)
+		if qc.Sequence != 8 || qc.Batches[0] != batch.GetID() || len(batch.Inputs) != 100 || len(qc.Signatures) != 3 ||
+			qc.Signatures[2].Signer != 3 || !isValidOrdering(chain, qc.Hash(), qc.Signatures[0].Signature) {
+			t.Errorf("the QC is %+v for %d inputs, expected sequence 8, 100 inputs, and the signers 0, 1 and 3", qc, len(batch.Inputs))
+		}
+	})
 }
 
 func TestEquivocationGivesEachPeerOneOfTwoConflictingVotes(t *testing.T) {
@@ -62,7 +134,7 @@ func TestEquivocationGivesEachPeerOneOfTwoConflictingVotes(t *testing.T) {
 	behavior, chain := newBehavior(t, faults.Fault{Kind: faults.Equivocation}, func(to certificate.MemberID, message wire.Message) {
 		received[to] = append(received[to], message.(*wire.Votes).Votes...)
 	})
-	votes := &wire.Votes{Votes: []certificate.SignedStatement{newProposal(chain, 0).Vote}}
+	votes := &wire.Votes{Votes: []certificate.SignedStatement{newVote(chain, 0)}}
 	for to := certificate.MemberID(1); to < 4; to++ {
 		if behavior.FilterOutgoing(to, votes) || len(received[to]) != 1 {
 			t.Fatalf("member %d got the original vote or %d votes, expected 1", to, len(received[to]))
@@ -79,32 +151,32 @@ func TestDropRelayedKeepsOnlyOwnMessages(t *testing.T) {
 	behavior, chain := newBehavior(t, faults.Fault{Kind: faults.DropRelayed}, func(_ certificate.MemberID, message wire.Message) {
 		received = append(received, message.(*wire.Votes).Votes...)
 	})
-	own, other := newProposal(chain, 0), newProposal(chain, 2)
-	behavior.FilterOutgoing(1, &wire.Votes{Votes: []certificate.SignedStatement{other.Vote, own.Vote}})
-	if len(received) != 1 || received[0] != own.Vote || !behavior.FilterOutgoing(1, own) || behavior.FilterOutgoing(1, other) {
-		t.Errorf("member 1 got the votes %v, expected only the sender's own vote and proposal", received)
+	own, other := newVote(chain, 0), newVote(chain, 2)
+	behavior.FilterOutgoing(1, &wire.Votes{Votes: []certificate.SignedStatement{other, own}})
+	if len(received) != 1 || received[0] != own || !behavior.FilterOutgoing(1, newBatch(0)) || behavior.FilterOutgoing(1, newBatch(2)) {
+		t.Errorf("member 1 got the votes %v, expected only the sender's own vote and batch", received)
 	}
 }
 
-func TestCorruptRelayedAltersACopyUnderTheLeadersVote(t *testing.T) {
-	var received *wire.Proposal
-	behavior, chain := newBehavior(t, faults.Fault{Kind: faults.CorruptRelayed}, func(_ certificate.MemberID, message wire.Message) {
-		received = message.(*wire.Proposal)
+func TestCorruptRelayedAltersAnotherMembersBatch(t *testing.T) {
+	var received *wire.Batch
+	behavior, _ := newBehavior(t, faults.Fault{Kind: faults.CorruptRelayed}, func(_ certificate.MemberID, message wire.Message) {
+		received = message.(*wire.Batch)
 	})
-	original := newProposal(chain, 2)
-	if behavior.FilterOutgoing(1, original) || received.Vote != original.Vote || bytes.Equal(received.Block.Entries[0], original.Block.Entries[0]) {
-		t.Errorf("member 1 got %v, expected only the original vote with another entry", received)
+	original := newBatch(2)
+	if behavior.FilterOutgoing(1, original) || received.Origin != original.Origin || received.GetID() == original.GetID() {
+		t.Errorf("member 1 got %v, expected only another batch of the same origin", received)
 	}
 }
 
-func TestSlowRelayedDelaysOnlyOtherMembersProposals(t *testing.T) {
+func TestSlowRelayedDelaysOnlyOtherMembersBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay time.Duration
 		start := time.Now()
-		behavior, chain := newBehavior(t, faults.Fault{Kind: faults.SlowRelayed, DelayMilliseconds: 40}, func(certificate.MemberID, wire.Message) {
+		behavior, _ := newBehavior(t, faults.Fault{Kind: faults.SlowRelayed, DelayMilliseconds: 40}, func(certificate.MemberID, wire.Message) {
 			delay = time.Since(start)
 		})
-		isOwnSent, isOtherSent := behavior.FilterOutgoing(1, newProposal(chain, 0)), behavior.FilterOutgoing(1, newProposal(chain, 2))
+		isOwnSent, isOtherSent := behavior.FilterOutgoing(1, newBatch(0)), behavior.FilterOutgoing(1, newBatch(2))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		behavior.Run(ctx)
@@ -116,13 +188,15 @@ func TestSlowRelayedDelaysOnlyOtherMembersProposals(t *testing.T) {
 
 func TestFloodSendsEveryKindWithinItsBandwidth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var secondsWithMessages [10]bool
+		const kindCount = 14
+		var secondsWithMessages [kindCount]bool
 		byteCount := 0
 		behavior, chain := newBehavior(t, faults.Fault{Kind: faults.Flood, Rate: 100}, func(_ certificate.MemberID, message wire.Message) {
-			secondsWithMessages[time.Now().Second()%10], byteCount = true, byteCount+wire.EstimateSize(message)
+			secondsWithMessages[time.Now().Second()%kindCount], byteCount = true, byteCount+wire.EstimateSize(message)
 		})
-		behavior.FilterIncoming(1, newProposal(chain, 1))
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		behavior.FilterIncoming(1, newCut())
+		behavior.FilterOutgoing(1, &wire.Votes{Votes: []certificate.SignedStatement{newVote(chain, 0)}})
+		ctx, cancel := context.WithTimeout(t.Context(), kindCount*time.Second)
 		defer cancel()
 		behavior.Run(ctx)
 		for second, hasMessages := range secondsWithMessages {
@@ -130,8 +204,8 @@ func TestFloodSendsEveryKindWithinItsBandwidth(t *testing.T) {
 				t.Errorf("nothing was sent in second %d", second)
 			}
 		}
-		if byteCount < 100e6 || byteCount > 200e6 {
-			t.Errorf("sent %d bytes, expected one second at 1 Gbit/s and little more", byteCount)
+		if byteCount < 200e6 || byteCount > 300e6 {
+			t.Errorf("sent %d bytes, expected two seconds at 1 Gbit/s and little more", byteCount)
 		}
 	})
 }

@@ -60,15 +60,16 @@ func (b *Behavior) equivocateVote(vote certificate.SignedStatement) {
 		&wire.Votes{Votes: []certificate.SignedStatement{b.signWithHash(vote, hash)}})
 }
 
-// equivocateProposal offers half the council an empty sibling, which is a valid block.
-func (b *Behavior) equivocateProposal(proposal *wire.Proposal) {
-	if !b.claimSlot(&proposal.Vote) {
-		return
+func (b *Behavior) signOrdering(hash certificate.Hash) certificate.Signature {
+	return certificate.Signature(ed25519.Sign(b.key, wire.GetOrderingBytes(b.council.ID(), hash)))
+}
+
+// equivocateCut sends a peer with an odd ID a valid cut for another block.
+func (b *Behavior) equivocateCut(to certificate.MemberID, cut *wire.Cut) {
+	sent := *cut
+	if to%2 == 1 {
+		sent.Time, sent.Inline = sent.Time+1, nil
+		sent.Signature = b.signOrdering(sent.Hash())
 	}
-	sibling := &certificate.Block{Header: proposal.Block.Header}
-	sibling.Time++
-	if previous := b.lastProposal.Load(); previous != nil && previous.Vote.Hash == sibling.Parent {
-		sibling.LogSize, sibling.Root = previous.Block.LogSize, previous.Block.Root
-	}
-	b.sendToHalves(proposal, &wire.Proposal{Vote: b.signWithHash(proposal.Vote, sibling.Hash()), Block: sibling})
+	b.network.SendUnfiltered(to, &sent)
 }

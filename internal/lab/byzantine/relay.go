@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// filterRelayed applies the faults in force to a QC, a bundle or another member's proposal.
+// filterRelayed applies the faults in force to a QC, a bundle, or another member's cut, manifest or batch.
 func (b *Behavior) filterRelayed(to certificate.MemberID, message wire.Message) bool {
 	switch fault := b.findFault(faults.DropRelayed, faults.CorruptRelayed, faults.SlowRelayed); {
 	case fault == nil:
@@ -21,15 +21,23 @@ func (b *Behavior) filterRelayed(to certificate.MemberID, message wire.Message) 
 	return false
 }
 
-// corruptRelayed returns a copy of a proposal with one wrong entry under the leader's valid vote, or of a QC or a bundle with one invalid signature.
+// corruptRelayed returns a copy of message with other contents under the same signatures, or with one invalid signature.
 func corruptRelayed(message wire.Message) wire.Message {
 	switch message := message.(type) {
-	case *wire.Proposal:
-		entries := slices.Clone(message.Block.Entries)
-		if len(entries) > 0 {
-			entries[0] = flipBit(entries[0])
-		}
-		return &wire.Proposal{Vote: message.Vote, Block: &certificate.Block{Header: message.Block.Header, Entries: entries}}
+	case *wire.Cut:
+		altered := *message
+		altered.Time++
+		return &altered
+	case *wire.Batch:
+		return wire.NewBatch(message.ViewID, message.Origin, message.Inputs[:len(message.Inputs)/2])
+	case *wire.Manifest:
+		altered := *message
+		altered.Sequence++
+		return &altered
+	case *wire.ManifestQC:
+		altered := *message
+		altered.Sequence++
+		return &altered
 	case *wire.QC:
 		return &wire.QC{QC: corruptSignature(message.QC)}
 	case *wire.Bundle:

@@ -43,7 +43,7 @@ const (
 )
 
 // Faults that the member's own process carries out. A mute, slow or censoring member
-// also withholds its complaints, so the honest members must replace the leader alone.
+// also withholds its complaints and acknowledgements, so the honest members must replace the leader alone.
 const (
 	// ClockSkew steps the wall clock by skew_ms (default 3600000), and back at the end.
 	ClockSkew Kind = "clock_skew"
@@ -56,24 +56,26 @@ const (
 	IOError Kind = "io_error"
 	// DiskFull is IOError with ENOSPC, for writes only.
 	DiskFull Kind = "disk_full"
-	// MuteLeader sends heartbeats and new views, but no block proposals.
+	// MuteLeader sends heartbeats and new views, but no cuts.
 	MuteLeader Kind = "mute_leader"
-	// SlowLeader delays its block proposals by delay_ms (default 500).
+	// SlowLeader delays its cuts by delay_ms (default 500).
 	SlowLeader Kind = "slow_leader"
-	// Censorship drops the requests of one principal (default eng-0000) or site, whoever forwards them.
+	// Censorship drops the requests of one principal (default eng-0000) or site, whoever forwards them, and the QC of each manifest that has one.
 	Censorship Kind = "censorship"
-	// Equivocation sends peers with even and odd IDs different votes and block proposals.
+	// Equivocation sends peers with even and odd IDs different votes and cuts.
 	Equivocation Kind = "equivocation"
 	// Flood sends each peer rate (default 1000) forged, replayed and far-future messages
 	// a second, at up to 1 Gbit/s in all.
 	Flood Kind = "flood"
+	// BatchFlood gets QCs for manifests of rate (default 10000) requests a second with invalid signatures, in place of its own.
+	BatchFlood Kind = "batch_flood"
 	// CorruptResponses flips a bit in each response to clients and to members that catch up.
 	CorruptResponses Kind = "corrupt_responses"
 	// SlowResponses delays those responses by delay_ms (default 2000).
 	SlowResponses Kind = "slow_responses"
-	// WithholdRequests forwards none of its clients' requests, but answers if another member does.
+	// WithholdRequests forwards none of its clients' requests, but answers if another member does. It acknowledges no manifest.
 	WithholdRequests Kind = "withhold_requests"
-	// DropRelayed drops the block proposals, QCs and bundles that it should relay.
+	// DropRelayed drops the QCs and bundles that it should relay, and its answers with other members' cuts, manifests and batches.
 	DropRelayed Kind = "drop_relayed"
 	// CorruptRelayed alters those messages.
 	CorruptRelayed Kind = "corrupt_relayed"
@@ -92,7 +94,7 @@ const (
 
 var (
 	crashKinds     = []Kind{Kill, Terminate, PowerLoss, DiskWipe, StaleDisk, BitFlip}
-	inProcessKinds = []Kind{ClockSkew, SlowFsync, StalledFsync, IOError, DiskFull, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
+	inProcessKinds = []Kind{ClockSkew, SlowFsync, StalledFsync, IOError, DiskFull, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, BatchFlood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
 	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition, BrokenLinks}, inProcessKinds, []Kind{RequestFlood, ConnectionFlood})
 )
 
@@ -150,7 +152,7 @@ type Fault struct {
 	Principal string `json:"principal,omitzero"`
 	// Site makes censorship drop the requests that this site's members forward.
 	Site string `json:"site,omitzero"`
-	// Rate is requests a second for request_flood, and messages a second to each peer for flood.
+	// Rate is requests a second for request_flood and batch_flood, and messages a second to each peer for flood.
 	Rate float64 `json:"rate,omitzero"`
 	// CapacityFactor sets the Rate of a request_flood to that multiple of the council's measured capacity.
 	// 2,000 concurrent calls measure it before the load starts, which --council does not allow.
@@ -233,6 +235,8 @@ func (f *Fault) setDefaults() {
 		f.Probability = 1
 	case f.Kind == Flood && f.Rate == 0:
 		f.Rate = 1000
+	case f.Kind == BatchFlood && f.Rate == 0:
+		f.Rate = 10_000
 	case f.Kind == ConnectionFlood:
 		f.Pattern, f.ConnectionCount = cmp.Or(f.Pattern, PipelinedReads), cmp.Or(f.ConnectionCount, 500)
 	case f.Kind == RequestFlood:

@@ -59,7 +59,7 @@ func New(t testing.TB, memberCount, principalCount int, rules certificate.RulesV
 
 // NewMachine returns a state machine at genesis.
 func (c *Council) NewMachine() *state.Machine {
-	return require.Value(state.New(c.Council, c.Entries, state.Options{IsSynchronous: true}))
+	return require.Value(state.New(c.Council, c.Entries, state.Options{}))
 }
 
 // RequestSpec describes an action request.

@@ -1,0 +1,258 @@
+package ordering
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// CutWindow is how far above the highest commit QC a leader cuts. It bounds the work that can be ahead of a request.
+	CutWindow = 8
+	// acceptWindow is how far above it a member builds. The margin is for a member that learns of commits later than the leader.
+	acceptWindow = CutWindow * 3 / 2
+)
+
+// cutState holds the cuts of the view.
+type cutState struct {
+	// held is indexed by height, from the last committed block up to highestHeight.
+	held          map[uint64]*heldCut
+	highestHeight uint64
+	// accepted is the last cut that counts for the leader, or nil. It follows the others without a gap, and its manifests can be had.
+	accepted *heldCut
+	// lastArrivedAt is the arrival of the last new cut, or 0.
+	lastArrivedAt time.Duration
+	// fault says how the leader's own signatures show it to be faulty, or is empty.
+	fault string
+}
+
+type heldCut struct {
+	message    *wire.Cut
+	hash       certificate.Hash
+	arrival    consensus.Arrival
+	isAccepted bool
+	// entryFetch paces the requests for the manifests that the member lacks.
+	entryFetch fetchTimer
+	// sentTo has the peers that were sent the cut because they seemed to hold another.
+	sentTo []certificate.MemberID
+	parsed parsedCut
+}
+
+func findEntry(cut *wire.Cut, origin certificate.MemberID) wire.Entry {
+	index, found := slices.BinarySearchFunc(cut.Entries, origin, func(entry wire.Entry, origin certificate.MemberID) int {
+		return cmp.Compare(entry.Origin, origin)
+	})
+	if !found {
+		return wire.Entry{Origin: origin}
+	}
+	return cut.Entries[index]
+}
+
+// findEntry returns the origin's entry in the last accepted cut. Its sequence is 0 if there is none.
+func (s *cutState) findEntry(origin certificate.MemberID) wire.Entry {
+	if s.accepted == nil {
+		return wire.Entry{Origin: origin}
+	}
+	return findEntry(s.accepted.message, origin)
+}
+
+func (s *cutState) getAcceptedHeight() uint64 {
+	if s.accepted == nil {
+		return 0
+	}
+	return s.accepted.message.Height
+}
+
+// getWindowStart returns the height from which the windows count. A new leader must not wait for the commit of its base.
+func (o *Orderer) getWindowStart() uint64 {
+	baseHeight, _ := o.core.FindBaseHeight()
+	return max(baseHeight, o.core.CertifiedHeight())
+}
+
+// iterateCuts yields the held cuts that are within acceptWindow, lowest first.
+func (o *Orderer) iterateCuts(yield func(*heldCut) bool) {
+	cuts := &o.view.cuts
+	for height := o.core.Tip().Height; height <= min(cuts.highestHeight, o.getWindowStart()+acceptWindow); height++ {
+		if held := cuts.held[height]; held != nil && !yield(held) {
+			return
+		}
+	}
+}
+
+func (o *Orderer) isNamed(entry wire.Entry) bool {
+	for held := range o.iterateCuts {
+		if findEntry(held.message, entry.Origin) == entry {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
+	cuts, tipHeight := &o.view.cuts, o.core.Tip().Height
+	held := cuts.held[cut.Height]
+	if cut.Height < tipHeight || cut.Height > tipHeight+2*consensus.VoteWindow || cuts.fault != "" && held != nil ||
+		held != nil && held.message.Signature == cut.Signature {
+		return
+	}
+	hash := cut.Hash()
+	if held != nil && held.hash == hash {
+		return
+	}
+	if from != o.config.Self && !o.verifySignatures(hash, []wire.MemberSignature{{Signer: o.core.Leader(), Signature: cut.Signature}})[0] {
+		o.host.Penalize(from, "invalid signature on a cut")
+		return
+	}
+	if held != nil {
+		o.reportFault("leader signed two cuts for one height", held.message, cut)
+		return
+	}
+	_, councilTime := o.host.ReadClocks()
+	cuts.held[cut.Height] = &heldCut{message: cut, hash: hash, arrival: consensus.Arrival{Monotonic: o.now, Council: councilTime}}
+	cuts.highestHeight, cuts.lastArrivedAt = max(cuts.highestHeight, cut.Height), o.now
+	if slices.ContainsFunc(cut.Entries, func(entry wire.Entry) bool { return o.view.laneByID[entry.Origin] == nil }) {
+		o.reportFault("leader named an origin that is no member", cut)
+	}
+}
+
+// reportFault shows every member the cuts, because a leader may have given the others valid ones.
+func (o *Orderer) reportFault(fault string, cuts ...*wire.Cut) {
+	if o.view.cuts.fault != "" {
+		return
+	}
+	o.view.cuts.fault = fault
+	for _, cut := range cuts {
+		o.host.Broadcast(cut)
+	}
+}
+
+// getStartHeight returns the height above which the member needs every cut, and reports false if the view's start is not known.
+func (o *Orderer) getStartHeight() (uint64, bool) {
+	_, hasBase := o.core.FindBaseHeight()
+	return max(o.getWindowStart(), o.view.cuts.getAcceptedHeight()), hasBase || o.core.HighestQC() != nil
+}
+
+// acceptCuts advances the last accepted cut, and forgets the committed ones.
+func (o *Orderer) acceptCuts() {
+	cuts := &o.view.cuts
+	baseHeight, _ := o.core.FindBaseHeight()
+	for held := range o.iterateCuts {
+		startHeight, isStarted := o.getStartHeight()
+		if height := held.message.Height; isStarted && height > max(baseHeight, cuts.getAcceptedHeight()) && height <= startHeight+1 && o.isBacked(held) {
+			o.acceptCut(held)
+		}
+	}
+	o.view.timers.observeWindow(o.now, cuts.getAcceptedHeight() >= o.getWindowStart()+CutWindow)
+	o.dropCommittedCuts()
+}
+
+// isBacked reports that each new entry is a manifest that this member has acknowledged, or holds a QC for. A
+// leader could otherwise invent a manifest for an honest origin, or name one whose batches nobody has.
+func (o *Orderer) isBacked(held *heldCut) bool {
+	return !slices.ContainsFunc(held.message.Entries, func(entry wire.Entry) bool { return !o.isEntryBacked(entry) })
+}
+
+func (o *Orderer) isEntryBacked(entry wire.Entry) bool {
+	origin := o.view.laneByID[entry.Origin]
+	if origin == nil {
+		return false
+	}
+	if entry.Sequence <= o.view.cuts.findEntry(entry.Origin).Sequence { // acceptCut reports a difference
+		return true
+	}
+	manifest := origin.findManifest(entry)
+	return manifest != nil && (manifest.ack != nil || o.findQC(manifest) != nil)
+}
+
+func (o *Orderer) acceptCut(held *heldCut) {
+	cuts := &o.view.cuts
+	if previous := cuts.accepted; previous != nil {
+		for _, before := range previous.message.Entries {
+			if after := findEntry(held.message, before.Origin); after != before && after.Sequence <= before.Sequence {
+				o.reportFault("leader took back a manifest", previous.message, held.message)
+				return
+			}
+		}
+	}
+	if entry := findEntry(held.message, o.config.Self); entry != cuts.findEntry(o.config.Self) {
+		if own := o.view.laneByID[o.config.Self].findManifest(entry); own != nil {
+			o.config.Pool.MarkNamed(own.message.Batches, held.message.Height)
+		}
+	}
+	held.isAccepted, cuts.accepted = true, held
+}
+
+// dropCommittedCuts keeps the cut of the last committed block, which an idle member may have yet to accept.
+func (o *Orderer) dropCommittedCuts() {
+	cuts, tipHeight := &o.view.cuts, o.core.Tip().Height
+	var lastCommitted *heldCut
+	for height, held := range cuts.held {
+		if height <= tipHeight && held.isAccepted && (lastCommitted == nil || height > lastCommitted.message.Height) {
+			lastCommitted = held
+		}
+		if height < tipHeight {
+			delete(cuts.held, height)
+		}
+	}
+	if lastCommitted == nil {
+		return
+	}
+	for _, entry := range lastCommitted.message.Entries {
+		o.view.laneByID[entry.Origin].release(entry)
+	}
+}
+
+// FindNextArrival returns when the cut above the last committed block arrived, or 0.
+func (o *Orderer) FindNextArrival() time.Duration {
+	baseHeight, _ := o.core.FindBaseHeight()
+	if held := o.view.cuts.held[max(o.core.Tip().Height, baseHeight)+1]; held != nil {
+		return held.arrival.Monotonic
+	}
+	return 0
+}
+
+// getCutHeight returns the height up to which the member holds every cut that it needs, or 0 if it holds none.
+func (o *Orderer) getCutHeight() uint64 {
+	cuts := &o.view.cuts
+	startHeight, _ := o.getStartHeight()
+	height := startHeight
+	for cuts.held[height+1] != nil {
+		height++
+	}
+	if cuts.held[height] == nil {
+		return cuts.getAcceptedHeight()
+	}
+	return height
+}
+
+// FillHeartbeat sets the fields of a heartbeat that are about cuts.
+func (o *Orderer) FillHeartbeat(heartbeat *wire.Heartbeat) {
+	heartbeat.CutHeight = o.getCutHeight()
+	if held := o.view.cuts.held[heartbeat.CommittedHeight+1]; held != nil {
+		heartbeat.NextCutHash = held.hash
+	}
+}
+
+// compareCuts finds out from a heartbeat whether the leader has kept cuts from this member, or given the peer others.
+func (o *Orderer) compareCuts(from certificate.MemberID, heartbeat *wire.Heartbeat) {
+	if heartbeat.Epoch != o.view.id.Epoch || heartbeat.View != o.view.id.View {
+		return
+	}
+	o.noteCutHeight(from, heartbeat.CutHeight)
+	if held := o.view.cuts.held[heartbeat.CommittedHeight+1]; held != nil && heartbeat.NextCutHash != (certificate.Hash{}) && heartbeat.NextCutHash != held.hash {
+		o.ShowCut(from, held.message.Height)
+	}
+}
+
+// ShowCut sends a peer, once, the cut at height, for which it seems to hold another. The peer then has the proof of a conflict.
+func (o *Orderer) ShowCut(peer certificate.MemberID, height uint64) {
+	held := o.view.cuts.held[height]
+	if held != nil && peer != o.config.Self && !slices.Contains(held.sentTo, peer) {
+		held.sentTo = append(held.sentTo, peer)
+		o.sendReply(peer, held.message)
+	}
+}

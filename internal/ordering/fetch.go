@@ -1,0 +1,171 @@
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// Replies to one peer are limited to replyByteRate bytes a second, after a burst of a second. Each counts as at least minReplySize.
+const (
+	replyByteRate = 4 << 20
+	minReplySize  = 8 << 10
+)
+
+// fetcherState chooses the peers to ask for cuts, manifests and batches.
+type fetcherState struct {
+	// server is the last peer that sent a requested batch. It is asked first, and the others in turn from nextIndex.
+	server    certificate.MemberID
+	hasServer bool
+	nextIndex int
+	// claims has the cut heights that peers have reported above this member's, oldest first, and one for each peer at most.
+	claims []claim
+}
+
+type claim struct {
+	peer      certificate.MemberID
+	height    uint64
+	arrivedAt time.Duration
+}
+
+// fetchTimer paces the requests for one thing. The number of peers doubles with each, so f that withhold it cost a few round trips.
+type fetchTimer struct {
+	nextAt    time.Duration
+	peerCount int
+}
+
+// requestIfDue leaves the first transmission a moment after since, when the need arose, to arrive.
+func (o *Orderer) requestIfDue(timer *fetchTimer, since time.Duration, send func(peer certificate.MemberID)) bool {
+	if o.now < max(timer.nextAt, since+o.timing.Delay/4) {
+		return false
+	}
+	fetcher, lanes := &o.view.fetcher, o.view.lanes
+	timer.nextAt, timer.peerCount = o.now+o.timing.Delay, min(max(2*timer.peerCount, 2), len(lanes)/2+1)
+	if fetcher.hasServer {
+		send(fetcher.server)
+	}
+	for range timer.peerCount {
+		fetcher.nextIndex++
+		// Members start at different peers.
+		peer := lanes[(fetcher.nextIndex+int(o.config.Self))%len(lanes)].origin
+		if peer != o.config.Self && (!fetcher.hasServer || peer != fetcher.server) {
+			send(peer)
+		}
+	}
+	return true
+}
+
+// fetchMissing asks for the cuts that peers hold, and for what the held cuts name.
+func (o *Orderer) fetchMissing() {
+	o.fetchCuts()
+	for held := range o.iterateCuts {
+		if !held.isAccepted || held.message.Height > o.core.CertifiedHeight() && !held.parsed.isStarted {
+			o.fetchManifests(held)
+		}
+		if held.message.Height > o.core.CertifiedHeight() && !held.parsed.isStarted {
+			o.fetchBatches(held)
+		}
+	}
+}
+
+// fetchManifests asks the leader, which has verified each QC. The peers that built the block have at least the manifest.
+func (o *Orderer) fetchManifests(held *heldCut) {
+	var missing []wire.Entry
+	for _, entry := range held.message.Entries {
+		if o.view.laneByID[entry.Origin] != nil && !o.isEntryBacked(entry) {
+			missing = append(missing, entry)
+		}
+	}
+	// A later cut that repeats the entries waits for the first.
+	startHeight, _ := o.getStartHeight()
+	if len(missing) == 0 || held.message.Height > startHeight+1 {
+		return
+	}
+	send := func(peer certificate.MemberID) {
+		for _, entry := range missing {
+			if peer == o.core.Leader() || o.view.laneByID[entry.Origin].findManifest(entry) == nil {
+				o.host.Send(peer, &wire.ManifestRequest{Entry: entry})
+			}
+		}
+	}
+	if o.requestIfDue(&held.entryFetch, held.arrival.Monotonic, send) && !o.isLeader() {
+		send(o.core.Leader())
+	}
+}
+
+func (o *Orderer) fetchBatches(held *heldCut) {
+	for _, entry := range held.message.Entries {
+		manifest := o.findNamedManifest(entry)
+		if manifest == nil {
+			continue
+		}
+		for _, batch := range manifest.batches {
+			if batch.message == nil {
+				o.requestIfDue(&batch.fetch, held.arrival.Monotonic, func(peer certificate.MemberID) {
+					o.host.Send(peer, &wire.BatchRequest{Origin: entry.Origin, ID: batch.id})
+				})
+			}
+		}
+	}
+}
+
+func (o *Orderer) findNamedManifest(entry wire.Entry) *heldManifest {
+	if origin := o.view.laneByID[entry.Origin]; origin != nil {
+		return origin.findManifest(entry)
+	}
+	return nil
+}
+
+func (o *Orderer) noteCutHeight(peer certificate.MemberID, height uint64) {
+	fetcher := &o.view.fetcher
+	if height > o.getCutHeight() && !slices.ContainsFunc(fetcher.claims, func(held claim) bool { return held.peer == peer }) {
+		fetcher.claims = append(fetcher.claims, claim{peer, height, o.now})
+	}
+}
+
+// fetchCuts asks one peer in each tick whose cuts have not arrived from the leader within half a round trip.
+func (o *Orderer) fetchCuts() {
+	fetcher, height := &o.view.fetcher, o.getCutHeight()
+	fetcher.claims = slices.DeleteFunc(fetcher.claims, func(held claim) bool { return held.height <= height })
+	if len(fetcher.claims) > 0 && o.now-fetcher.claims[0].arrivedAt >= o.timing.Delay/2 {
+		o.host.Send(fetcher.claims[0].peer, &wire.CutRequest{ViewID: o.view.id, AboveHeight: height})
+		fetcher.claims = slices.Delete(fetcher.claims, 0, 1)
+	}
+}
+
+func (o *Orderer) sendReply(to certificate.MemberID, message wire.Message) {
+	cost := time.Duration(max(wire.EstimateSize(message), minReplySize)) * time.Second / replyByteRate
+	if o.replies[to].trySpend(o.now, cost, time.Second) {
+		o.host.Send(to, message)
+	}
+}
+
+func (o *Orderer) answerCutRequest(from certificate.MemberID, request *wire.CutRequest) {
+	leader := &o.view.leader
+	leader.demandedHeight = max(leader.demandedHeight, min(request.DemandedHeight, o.getWindowStart()+CutWindow))
+	for held := range o.iterateCuts {
+		if held.message.Height > request.AboveHeight {
+			o.sendReply(from, held.message)
+		}
+	}
+}
+
+func (o *Orderer) answerManifestRequest(from certificate.MemberID, request *wire.ManifestRequest) {
+	switch held := o.findNamedManifest(request.Entry); {
+	case held == nil:
+	case held.qc != nil:
+		o.sendReply(from, held.qc)
+	default:
+		o.sendReply(from, held.message)
+	}
+}
+
+func (o *Orderer) answerBatchRequest(from certificate.MemberID, request *wire.BatchRequest) {
+	if origin := o.view.laneByID[request.Origin]; origin != nil {
+		if held := origin.findBatch(request.ID); held != nil && held.message != nil {
+			o.sendReply(from, held.message)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// maxKindJobCount is the number of jobs of each kind that may be in flight: those that parse a cut, and those that verify a selection.
+	maxKindJobCount = 2
+	// MaxJobCount is the most jobs that a host has to queue.
+	MaxJobCount = 2 * maxKindJobCount
+	// minSplitCount is the number of inputs from which a selection is verified in two jobs.
+	minSplitCount = 128
+)
+
+// Job is the work on inputs that does not run on the consensus goroutine.
+type Job struct {
+	// groups are to be parsed. They are those of cut, which is nil if the job verifies a selection.
+	groups   []jobGroup
+	cut      *heldCut
+	seenKeys *state.KeyFilter
+	work     state.Verification
+	// startedAt is the time of Host.StartJob.
+	startedAt time.Duration
+}
+
+// jobGroup is one batch, or one inline group, for which batch is nil.
+type jobGroup struct {
+	origin     certificate.MemberID
+	inputs     wire.Inputs
+	batch      *heldBatch
+	isEager    bool
+	candidates *state.Candidates
+	// workIndex is the group's index in the job's work, if isEager.
+	workIndex int
+}
+
+// CountParsed returns the number of inputs that Run parses.
+func (j *Job) CountParsed() (count int) {
+	for i := range j.groups {
+		count += len(j.groups[i].inputs)
+	}
+	return count
+}
+
+// GetWork returns what Run has verified.
+func (j *Job) GetWork() *state.Verification { return &j.work }
+
+// GetStartTime returns the monotonic time at which the job was requested.
+func (j *Job) GetStartTime() time.Duration { return j.startedAt }
+
+// Run does the work. It is safe to call on any goroutine, once.
+func (j *Job) Run(machine *state.Machine) {
+	for i := range j.groups {
+		group := &j.groups[i]
+		candidates, inputs := state.ParseCandidates(group.inputs)
+		group.candidates = candidates
+		if group.isEager {
+			// A selection reaches no obsolete input, and one copy of a request at most.
+			inputs = slices.DeleteFunc(slices.Clone(inputs), func(input *state.Input) bool {
+				return !j.seenKeys.Add(input.Key()) || machine.Screen(input, j.cut.message.Time) != nil
+			})
+			group.workIndex, j.work.Groups = len(j.work.Groups), append(j.work.Groups, inputs)
+		}
+	}
+	machine.Verify(&j.work)
+}
+
+// jobState counts the jobs in flight, which may be of earlier views.
+type jobState struct {
+	parseCount, verifyCount int
+	// workTime is for how long some job ran between the last commit and busySince. If one runs now, it has since then.
+	workTime, busySince time.Duration
+}
+
+func (s *jobState) getWorkTime(now time.Duration) time.Duration {
+	if s.parseCount+s.verifyCount == 0 {
+		return s.workTime
+	}
+	return s.workTime + now - s.busySince
+}
+
+// addCount changes the count of job's kind by difference.
+func (s *jobState) addCount(now time.Duration, job *Job, difference int) {
+	s.workTime, s.busySince = s.getWorkTime(now), now
+	if job.cut != nil {
+		s.parseCount += difference
+	} else {
+		s.verifyCount += difference
+	}
+}
+
+func (o *Orderer) startJob(job *Job) {
+	job.startedAt = o.now
+	o.jobs.addCount(o.now, job, 1)
+	o.host.StartJob(job)
+}
+
+// startVerification spreads work over the verification jobs, none of which may be in flight.
+func (o *Orderer) startVerification(work state.Verification) {
+	var second state.Verification
+	inputCount := 0
+	for _, group := range work.Groups {
+		inputCount += len(group)
+	}
+	for i := 0; i < len(work.Groups) && inputCount >= minSplitCount; i++ {
+		group := work.Groups[i]
+		half := (len(group) + i%2) / 2
+		work.Groups[i], second.Groups = group[:half], append(second.Groups, group[half:])
+	}
+	for _, part := range [...]state.Verification{work, second} {
+		if !part.IsEmpty() {
+			o.startJob(&Job{work: part})
+		}
+	}
+}
+
+// FinishJob takes a job that has run.
+func (o *Orderer) FinishJob(job *Job) {
+	o.readClock()
+	o.jobs.addCount(o.now, job, -1)
+	for _, evidence := range job.work.Evidence {
+		o.host.ObserveEvidence(evidence)
+	}
+	if job.cut != nil && job.cut.message.ViewID == o.view.id {
+		o.finishParsing(job)
+	}
+}

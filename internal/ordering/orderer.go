@@ -1,0 +1,284 @@
+// Package ordering turns the members' inputs into blocks, and times the leader on a duty whose cost does not depend on the load.
+//
+// Each member is the origin of its own clients' inputs. It broadcasts them in batches, lists those in a manifest, and
+// collects a QC that a quorum holds them. The leader signs a cut, which names the newest certified manifest of
+// each origin. Every member builds the block from its parent and the cut, and package consensus votes on it.
+// Manifests, QCs and cuts end with their view. No rule of safety depends on this package. It is deterministic.
+//
+// Invariants, while a quorum of honest members is connected:
+//
+//  1. Honest members that build on one parent from one cut build the same block.
+//  2. Every batch of a certified manifest is at f + 1 honest members, until a committed cut names a later manifest.
+//  3. A timer runs only on something that the leader has been sent, and never while the window of cuts keeps the leader from cutting.
+//  4. The memory and the work that one peer can cause are bounded. A batch is parsed only once a cut names it.
+//
+// docs/protocol.md has the rules, and derives the bound on a request's wait from them.
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// maxEarlyCount bounds one peer's messages for a view that this member has yet to enter.
+const maxEarlyCount = 8
+
+// Core is the part of consensus.Core that an Orderer uses.
+type Core interface {
+	Membership() *certificate.Membership
+	Epoch() uint64
+	View() uint64
+	Leader() certificate.MemberID
+	Tip() *certificate.Header
+	CertifiedHeight() uint64
+	HighestQC() *certificate.QC
+	FindHighestCommitQC() *certificate.QC
+	FindBaseHeight() (uint64, bool)
+	IsVoting() bool
+	CanLead() bool
+	IsVoteWithheld() bool
+
+	FindHead() (consensus.Head, bool)
+	AddBlock(head consensus.Head, cutTime certificate.Timestamp, arrival consensus.Arrival, layer *state.Layer, entries [][]byte)
+}
+
+// Host carries out an Orderer's effects. Its methods must not block or call the Orderer.
+type Host interface {
+	// ReadClocks returns the monotonic time and the council time.
+	ReadClocks() (time.Duration, certificate.Timestamp)
+	Send(to certificate.MemberID, message wire.Message)
+	Broadcast(message wire.Message)
+	// SignOrdering reports false if the member holds no current key.
+	SignOrdering(hash certificate.Hash) (certificate.Signature, bool)
+	// StartJob asks for a call of job.Run on another goroutine, and then of FinishJob. At most MaxJobCount are in flight.
+	StartJob(job *Job)
+
+	// Penalize reports a peer that sent what no honest member sends. IsIgnoring then holds for a while.
+	Penalize(peer certificate.MemberID, cause string)
+	IsIgnoring(peer certificate.MemberID) bool
+	// ObserveEvidence reports verified evidence in a peer's batch.
+	ObserveEvidence(evidence *certificate.Evidence)
+	// MayRedeem reports whether the member would vote for a redemption.
+	MayRedeem() bool
+	// TakePadding reports whether a peer's fence calls for an empty block above height, and counts that block.
+	TakePadding(height uint64) bool
+}
+
+// Config holds what an Orderer is made of.
+type Config struct {
+	CouncilID certificate.Hash
+	Self      certificate.MemberID
+	Machine   *state.Machine
+	Verify    certificate.VerifyFunc
+	Core      Core
+	Pool      *mempool.Pool
+	Host      Host
+}
+
+// Timing has the measurements that an Orderer's timers follow.
+type Timing struct {
+	// Delay is d, and Late is T without its backoff.
+	Delay, Late time.Duration
+	// UsualLate is Late on machines that are not short of CPU.
+	UsualLate time.Duration
+	// IsSingleSite reports that there is no WAN between the members of a quorum.
+	IsSingleSite bool
+}
+
+// Orderer is one member's part in ordering. It belongs to one goroutine.
+type Orderer struct {
+	config Config
+	core   Core
+	host   Host
+	timing Timing
+	now    time.Duration
+
+	view *viewState
+	// early has each peer's latest messages for later views.
+	early [certificate.MaxMemberCount][]wire.Message
+	// The rest describes the peers, the network and the workers, so it outlasts a view.
+	replies       [certificate.MaxMemberCount]budget
+	commitLatency time.Duration
+	load          loadMeter
+	jobs          jobState
+	failure       error
+}
+
+// viewState is all that ends with a view.
+type viewState struct {
+	id        wire.ViewID
+	startedAt time.Duration
+	// isStartObserved is false if the view had begun before this member entered it.
+	isStartObserved bool
+	// lanes has one element for each member, in the order of the membership. laneByID indexes the same.
+	lanes    []*lane
+	laneByID [certificate.MaxMemberCount]*lane
+
+	origin  originState
+	cuts    cutState
+	leader  leaderState
+	fetcher fetcherState
+	builder builderState
+	timers  timerState
+	// seenKeys has the inputs that the jobs have verified ahead of a selection.
+	seenKeys state.KeyFilter
+}
+
+// New returns an orderer. The caller calls SetTiming and StartView before any other method.
+func New(config Config) *Orderer {
+	return &Orderer{config: config, core: config.Core, host: config.Host}
+}
+
+// SetTiming sets the measurements for the calls that follow.
+func (o *Orderer) SetTiming(timing Timing) { o.timing = timing }
+
+// Err returns the failure after which the member must stop, or nil.
+func (o *Orderer) Err() error { return o.failure }
+
+func (o *Orderer) readClock() { o.now, _ = o.host.ReadClocks() }
+
+func (o *Orderer) isLeader() bool { return o.core.Leader() == o.config.Self }
+
+// StartView follows the core into its current view.
+func (o *Orderer) StartView() {
+	o.readClock()
+	id := wire.ViewID{Epoch: o.core.Epoch(), View: o.core.View()}
+	previous := o.view
+	isNewEpoch := previous == nil || previous.id.Epoch != id.Epoch
+	inline := o.config.Pool.StartView(isNewEpoch)
+	o.view = &viewState{id: id, startedAt: o.now, isStartObserved: o.core.IsVoting() && o.core.HighestQC() == nil}
+	o.view.cuts.held = make(map[uint64]*heldCut)
+	for _, member := range o.core.Membership().Members() {
+		added := &lane{origin: member.ID}
+		if !isNewEpoch {
+			added.inherit(previous.laneByID[member.ID])
+		}
+		o.view.laneByID[member.ID], o.view.lanes = added, append(o.view.lanes, added)
+	}
+	if !isNewEpoch && o.isLeader() { // an origin may have entered the view first
+		o.view.leader.inline = previous.leader.inline
+	}
+	if len(inline) > 0 {
+		o.sendOrHandle(o.core.Leader(), &wire.Forward{Inputs: inline})
+	}
+	for from, messages := range o.early {
+		o.early[from] = nil
+		for _, message := range messages {
+			o.Receive(certificate.MemberID(from), message)
+		}
+	}
+}
+
+// Receive takes a message from the authenticated peer from. It ignores the types that are not about ordering.
+func (o *Orderer) Receive(from certificate.MemberID, message wire.Message) {
+	o.readClock()
+	if viewed, hasView := message.(interface{ GetViewID() wire.ViewID }); hasView && viewed.GetViewID() != o.view.id {
+		o.keepIfEarly(from, viewed.GetViewID(), message)
+		return
+	}
+	if o.view.laneByID[from] == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		o.compareCuts(from, message)
+	case *wire.Forward:
+		o.receiveForward(from, message.Inputs)
+	case *wire.Manifest:
+		o.receiveManifest(from, message)
+	case *wire.Batch:
+		o.receiveBatch(from, message)
+	case *wire.Ack:
+		o.receiveAck(from, message)
+	case *wire.ManifestQC:
+		o.receiveManifestQC(from, message)
+	case *wire.Cut:
+		o.receiveCut(from, message)
+	case *wire.CutRequest:
+		o.answerCutRequest(from, message)
+	case *wire.ManifestRequest:
+		o.answerManifestRequest(from, message)
+	case *wire.BatchRequest:
+		o.answerBatchRequest(from, message)
+	}
+}
+
+func (o *Orderer) keepIfEarly(from certificate.MemberID, id wire.ViewID, message wire.Message) {
+	current := o.view.id
+	if id.Epoch != current.Epoch+1 && (id.Epoch != current.Epoch || id.View < current.View) {
+		return
+	}
+	if len(o.early[from]) == maxEarlyCount {
+		o.early[from] = slices.Delete(o.early[from], 0, 1)
+	}
+	o.early[from] = append(o.early[from], message)
+}
+
+// Advance acts on the events so far: it sends this member's inputs, cuts if it leads, and builds blocks.
+func (o *Orderer) Advance() {
+	o.readClock()
+	o.sendInputs()
+	o.makeCut()
+	o.acceptCuts()
+	o.buildBlocks()
+}
+
+// Tick runs the timers. The caller calls it each peers.TickInterval while IsActive, and otherwise with its heartbeats.
+func (o *Orderer) Tick() {
+	o.readClock()
+	o.config.Pool.ExpireInline(2 * o.timing.Delay)
+	o.acceptCuts()
+	o.resendManifest()
+	o.fetchMissing()
+	o.remindLeader()
+}
+
+// Deadline returns the next time at which Advance has something to do without a further event.
+func (o *Orderer) Deadline() time.Duration {
+	return min(o.getBatchDeadline(), o.getCutDeadline())
+}
+
+// ObserveCommit follows each commit of the core.
+func (o *Orderer) ObserveCommit(commit *consensus.Commit) {
+	o.readClock()
+	for _, arrivedAt := range commit.ArrivalTimes {
+		o.commitLatency += (min(o.now-arrivedAt, 2*o.commitLatency+minCutInterval) - o.commitLatency) / 8
+	}
+	o.acceptCuts()
+	latency := o.now - commit.ArrivalTimes[len(commit.ArrivalTimes)-1]
+	o.config.Pool.SetSlow(max(latency, o.commitLatency) > o.timing.UsualLate*2/5) // twice the time of an unloaded block
+	// A closed window prevents full blocks, and so hides an overload. Attackers can keep it closed by slow commits, but cannot raise T.
+	if o.config.Pool.IsWindowClosed() && o.timing.Late > o.timing.UsualLate {
+		o.config.Pool.MarkFull()
+	}
+	o.config.Pool.MarkCommitted(commit.Ordered, o.core.Tip().Height)
+	o.jobs.workTime, o.jobs.busySince = 0, o.now
+	o.view.timers.committedAt = o.now
+}
+
+// sendOrHandle is Send, also to this member itself.
+func (o *Orderer) sendOrHandle(to certificate.MemberID, message wire.Message) {
+	if to == o.config.Self {
+		o.Receive(to, message)
+	} else {
+		o.host.Send(to, message)
+	}
+}
+
+// budget is a leaky bucket whose unit is time. Its zero value is full.
+type budget struct{ paidUntil time.Duration }
+
+// trySpend takes cost, unless the spending is burst ahead of now.
+func (b *budget) trySpend(now, cost, burst time.Duration) bool {
+	if b.paidUntil-now >= burst {
+		return false
+	}
+	b.paidUntil = max(b.paidUntil, now) + cost
+	return true
+}

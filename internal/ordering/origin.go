@@ -1,0 +1,206 @@
+package ordering
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// minBatchInterval bounds the rate of one origin's manifests, each of which costs every member a signature and the leader a QC.
+	minBatchInterval = 50 * time.Millisecond
+	// batchUnitTime bounds the rate of its inputs, at 12,500 units a second.
+	batchUnitTime = 80 * time.Microsecond
+	// manifestBurst is how far ahead of those rates the manifests may arrive.
+	manifestBurst = 500 * time.Millisecond
+	// maxInlineRate is the number of principals with an input in a block, summed over a second, from which origins use only
+	// batches. The leader sends inline inputs to everyone, so they must stay few. Ten floods cannot reach it.
+	maxInlineRate = 6000
+	// loadPeriod is the time over which that rate is measured, and for which a backlog makes the council busy.
+	loadPeriod = 250 * time.Millisecond
+)
+
+func getBatchInterval(size int) time.Duration {
+	return max(minBatchInterval, time.Duration(size)*batchUnitTime)
+}
+
+// originState is this member's last manifest of the view.
+type originState struct {
+	// manifest is nil before the first, and qc until a quorum has acknowledged it.
+	manifest *wire.Manifest
+	hash     certificate.Hash
+	qc       *wire.ManifestQC
+	// verifiedAcks and unverifiedAcks are from distinct members.
+	verifiedAcks, unverifiedAcks []wire.MemberSignature
+	sentAt, nextBatchAt          time.Duration
+	// earliestBatchAt replaces nextBatchAt once the cuts have named every batch.
+	earliestBatchAt time.Duration
+	// isBlocked reports that the pool had no room for a batch, which only a commit changes.
+	isBlocked bool
+}
+
+// loadMeter measures the load by the blocks that this member builds.
+type loadMeter struct {
+	periodEnd            time.Duration
+	count, previousCount int
+	backlogUntil         time.Duration
+}
+
+func (m *loadMeter) observeBlock(now time.Duration, principalCount int, hasBacklog bool) {
+	if now >= m.periodEnd+loadPeriod {
+		m.count = 0
+	}
+	if now >= m.periodEnd {
+		m.count, m.previousCount, m.periodEnd = 0, m.count, now+loadPeriod
+	}
+	m.count += principalCount
+	if hasBacklog {
+		m.backlogUntil = now + loadPeriod
+	}
+}
+
+func (m *loadMeter) isHigh(now time.Duration) bool {
+	return now < m.periodEnd+loadPeriod && time.Duration(max(m.count, m.previousCount))*time.Second > maxInlineRate*loadPeriod
+}
+
+// IsBusy reports that a recent block could not take all the inputs that its cut named.
+func (o *Orderer) IsBusy() bool { return o.now < o.load.backlogUntil }
+
+// Submit admits an input whose signatures are verified. It is later committed, or refused through the pool's host.
+func (o *Orderer) Submit(input *state.Input) error {
+	o.readClock()
+	return o.config.Pool.Submit(input, !o.load.isHigh(o.now))
+}
+
+func (o *Orderer) sendInputs() {
+	if inputs := o.config.Pool.TakeInline(); len(inputs) > 0 {
+		o.sendOrHandle(o.core.Leader(), &wire.Forward{Inputs: inputs})
+	}
+	own := &o.view.origin
+	if o.config.Pool.CountUnnamedBatches() == 0 {
+		own.nextBatchAt = min(own.nextBatchAt, own.earliestBatchAt)
+	}
+	if o.view.laneByID[o.config.Self] == nil || o.now < own.nextBatchAt || own.manifest != nil && own.qc == nil {
+		return
+	}
+	isOutdated := o.config.Pool.TakeShrinkage() || own.manifest == nil && o.config.Pool.CountUnnamedBatches() > 0
+	added := o.config.Pool.TakeBatch(func(inputs wire.Inputs) *wire.Batch { return wire.NewBatch(o.view.id, o.config.Self, inputs) })
+	own.isBlocked = added == nil
+	if added != nil || isOutdated || o.isManifestObsolete() {
+		o.sendManifest(added)
+	}
+}
+
+// isManifestObsolete reports that the last manifest has long had no input left. An empty one then frees every member's memory.
+// After a restart that also applies to the manifest of the earlier process.
+func (o *Orderer) isManifestObsolete() bool {
+	own := &o.view.origin
+	isListed := own.manifest != nil && len(own.manifest.Batches) > 0
+	if own.manifest == nil {
+		entry := o.view.cuts.findEntry(o.config.Self)
+		isListed = !entry.IsEmpty()
+	}
+	return isListed && o.now-own.sentAt > 4*loadPeriod && len(o.config.Pool.ListBatches()) == 0
+}
+
+// sendManifest lists the pool's batches, of which added is new, or nil.
+func (o *Orderer) sendManifest(added *wire.Batch) {
+	// The time makes the sequence exceed those of an earlier process.
+	_, councilTime := o.host.ReadClocks()
+	sequence := max(uint64(max(councilTime, 0)), o.view.cuts.findEntry(o.config.Self).Sequence+1)
+	if last := o.view.origin.manifest; last != nil {
+		sequence = max(sequence, last.Sequence+1)
+	}
+	manifest := &wire.Manifest{ViewID: o.view.id, Origin: o.config.Self, Sequence: sequence}
+	batches := o.config.Pool.ListBatches()
+	for _, batch := range batches {
+		manifest.Batches = append(manifest.Batches, batch.GetID())
+	}
+	own := o.view.laneByID[o.config.Self]
+	if !own.hasRoom(manifest, 1) { // the peers have none either, and would ignore the batch
+		added = nil
+	}
+	nextAt := o.now + getBatchInterval(own.getUnsentSize(manifest))
+	o.view.origin = originState{manifest: manifest, hash: manifest.Hash(), sentAt: o.now, nextBatchAt: nextAt, earliestBatchAt: nextAt}
+	if o.config.Pool.CountUnnamedBatches() >= wire.MaxBatchCount/4 { // a stall must not use up the manifest
+		o.view.origin.nextBatchAt = o.now + o.timing.Late
+	}
+	o.host.Broadcast(manifest)
+	if added != nil {
+		o.host.Broadcast(added)
+	}
+	held := own.addManifest(manifest, manifest.GetEntry())
+	for i, batch := range batches {
+		if held.batches[i].message == nil {
+			message := *batch
+			message.ViewID = o.view.id
+			held.batches[i].message = &message
+		}
+	}
+	own.unacknowledged = held
+	o.acknowledge(own)
+}
+
+func (o *Orderer) getBatchDeadline() time.Duration {
+	own := &o.view.origin
+	if o.config.Pool.HasQueue() && !own.isBlocked && (own.manifest == nil || own.qc != nil) && own.nextBatchAt > o.now {
+		return own.nextBatchAt
+	}
+	return math.MaxInt64
+}
+
+func (s *originState) hasAck(id certificate.MemberID) bool {
+	isFrom := func(signed wire.MemberSignature) bool { return signed.Signer == id }
+	return slices.ContainsFunc(s.verifiedAcks, isFrom) || slices.ContainsFunc(s.unverifiedAcks, isFrom)
+}
+
+// receiveAck verifies the acknowledgements in one batch, once they would make a quorum.
+func (o *Orderer) receiveAck(from certificate.MemberID, ack *wire.Ack) {
+	own := &o.view.origin
+	if own.manifest == nil || own.qc != nil || ack.ManifestHash != own.hash || own.hasAck(from) {
+		return
+	}
+	own.unverifiedAcks = append(own.unverifiedAcks, wire.MemberSignature{Signer: from, Signature: ack.Signature})
+	quorumSize := o.core.Membership().QuorumSize()
+	if len(own.verifiedAcks)+len(own.unverifiedAcks) < quorumSize {
+		return
+	}
+	for i, isValid := range o.verifySignatures(own.hash, own.unverifiedAcks) {
+		if signed := own.unverifiedAcks[i]; isValid {
+			own.verifiedAcks = append(own.verifiedAcks, signed)
+		} else {
+			o.host.Penalize(signed.Signer, "invalid acknowledgement")
+		}
+	}
+	own.unverifiedAcks = nil
+	if len(own.verifiedAcks) < quorumSize {
+		return
+	}
+	slices.SortFunc(own.verifiedAcks, func(a, b wire.MemberSignature) int { return cmp.Compare(a.Signer, b.Signer) })
+	own.qc, own.sentAt = &wire.ManifestQC{Manifest: *own.manifest, Signatures: own.verifiedAcks}, o.now
+	o.host.Broadcast(own.qc)
+	o.receiveManifestQC(o.config.Self, own.qc)
+}
+
+// resendManifest repeats the last manifest until it has a QC, and then the QC until a cut names it.
+func (o *Orderer) resendManifest() {
+	own := &o.view.origin
+	switch {
+	case own.manifest == nil:
+	case own.qc == nil && o.now-own.sentAt >= 2*o.timing.Delay:
+		own.sentAt = o.now
+		for _, peer := range o.view.lanes {
+			if peer.origin != o.config.Self && !own.hasAck(peer.origin) {
+				o.host.Send(peer.origin, own.manifest)
+			}
+		}
+	case own.qc != nil && o.now-own.sentAt >= o.timing.Late && o.view.cuts.findEntry(o.config.Self).Sequence < own.manifest.Sequence:
+		own.sentAt = o.now
+		o.host.Broadcast(own.qc)
+	}
+}

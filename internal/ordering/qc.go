@@ -1,0 +1,84 @@
+package ordering
+
+import (
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// A manifest's QC is verified only by a member that relies on it: the leader, a member that lacks
+// the batches, and one that is about to time the leader on it. So the usual follower verifies none.
+
+func (o *Orderer) receiveManifestQC(from certificate.MemberID, qc *wire.ManifestQC) {
+	held := o.admitManifest(from, &qc.Manifest)
+	if held == nil {
+		held = o.admitForLeader(from, qc)
+	}
+	if held == nil {
+		return
+	}
+	if from == qc.Origin && held.certifiedAt == 0 {
+		held.certifiedAt = max(o.now, 1)
+	}
+	if from == o.config.Self {
+		held.qc = qc
+	}
+	if held.qc == nil && !slices.ContainsFunc(held.offers, func(other offer) bool { return other.sender == from }) {
+		held.offers = append(held.offers, offer{from, qc})
+	}
+	o.view.leader.hasNewQC = true
+}
+
+// admitForLeader adds a manifest that its origin has kept from the leader. A follower may be timing it, so no limit
+// may refuse it. The limits of its signers bound how many there are.
+func (o *Orderer) admitForLeader(from certificate.MemberID, qc *wire.ManifestQC) *heldManifest {
+	origin := o.view.laneByID[qc.Origin]
+	if !o.isLeader() || origin == nil || qc.Sequence <= o.view.leader.getNamedSequence(qc.Origin) {
+		return nil
+	}
+	if slices.ContainsFunc(origin.manifests, func(held *heldManifest) bool { return held.qc != nil && held.entry.Sequence >= qc.Sequence }) {
+		return nil
+	}
+	if !o.verifyQC(from, qc) {
+		return nil
+	}
+	held := origin.addManifest(&qc.Manifest, qc.GetEntry())
+	held.qc = qc
+	return held
+}
+
+// findQC returns the manifest's verified QC, or nil. It verifies the offers until one is valid.
+func (o *Orderer) findQC(held *heldManifest) *wire.ManifestQC {
+	for _, next := range held.offers {
+		if held.qc == nil && !o.host.IsIgnoring(next.sender) && o.verifyQC(next.sender, next.qc) {
+			held.qc = next.qc
+		}
+	}
+	held.offers = nil
+	return held.qc
+}
+
+// verifyQC penalizes the sender of an invalid QC.
+func (o *Orderer) verifyQC(sender certificate.MemberID, qc *wire.ManifestQC) bool {
+	isValid := len(qc.Signatures) == o.core.Membership().QuorumSize()
+	for i := 0; isValid && i < len(qc.Signatures); i++ {
+		signer := qc.Signatures[i].Signer
+		isValid = o.view.laneByID[signer] != nil && (i == 0 || signer > qc.Signatures[i-1].Signer)
+	}
+	if !isValid || slices.Contains(o.verifySignatures(qc.Hash(), qc.Signatures), false) {
+		o.host.Penalize(sender, "invalid QC of a manifest")
+		return false
+	}
+	return true
+}
+
+// verifySignatures checks members' signatures of the hash of a manifest or a cut.
+func (o *Orderer) verifySignatures(hash certificate.Hash, signatures []wire.MemberSignature) []bool {
+	message, checks := wire.GetOrderingBytes(o.config.CouncilID, hash), make([]certificate.SignatureCheck, len(signatures))
+	for i, signed := range signatures {
+		member, _ := o.core.Membership().Find(signed.Signer)
+		checks[i] = certificate.SignatureCheck{Key: member.SigningKey, Message: message, Signature: signed.Signature}
+	}
+	return o.config.Verify(checks)
+}

@@ -1,0 +1,157 @@
+package ordering
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/statetest"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+func TestOriginCertifiesWhatTheLeaderLeftOut(t *testing.T) {
+	h := startFollower(t)
+	require.NoError(t, h.Submit(h.council.NewRequest(statetest.RequestSpec{Time: h.getTime()})))
+	h.advance()
+	require.Equal(t, "the forwards", len(takeSent[*wire.Forward](h, 0)), 1)
+	h.runFor(2 * delay)
+	manifest := takeSent[*wire.Manifest](h, everyone)[0]
+	require.Equal(t, "the batch's ID", takeSent[*wire.Batch](h, everyone)[0].GetID(), manifest.Batches[0])
+
+	h.deliver(0, &wire.Ack{ManifestHash: manifest.Hash()})
+	h.deliver(2, &wire.Ack{ManifestHash: manifest.Hash(), Signature: h.sign(2, manifest.Hash())})
+	require.Equal(t, "the penalties", len(h.penalized), 1)
+	h.runFor(2 * delay)
+	require.Equal(t, "the repeated manifests to members 2 and 3", [2]int{len(takeSent[*wire.Manifest](h, 2)), len(takeSent[*wire.Manifest](h, 3))}, [2]int{0, 1})
+	h.deliver(3, &wire.Ack{ManifestHash: manifest.Hash(), Signature: h.sign(3, manifest.Hash())})
+	require.Equal(t, "the QC is valid", h.verifyQC(1, takeSent[*wire.ManifestQC](h, everyone)[0]), true)
+
+	h.sendCut(manifest.GetEntry())
+	h.commit(2)
+	require.Equal(t, "the inputs in the pool", h.config.Pool.Len(), 0)
+	h.runFor(2 * time.Second)
+	require.Equal(t, "the batches of the next manifest", len(takeSent[*wire.Manifest](h, everyone)[0].Batches), 0)
+}
+
+func TestManifestIsAcknowledgedOnlyWithItsBatches(t *testing.T) {
+	h := startFollower(t)
+	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
+	h.deliver(3, &qc.Manifest, batch)
+	h.deliver(2, &qc.Manifest)
+	require.Equal(t, "the messages without the batch", len(h.sent), 0)
+	h.deliver(2, &qc.Manifest)
+	require.Equal(t, "the requests after a repeated manifest", len(takeSent[*wire.BatchRequest](h, 2)), 1)
+	h.deliver(2, batch)
+	require.Equal(t, "the acknowledgements", len(takeSent[*wire.Ack](h, 2)), 1)
+}
+
+func TestFloodOfManifestsIsBoundedAndNotParsed(t *testing.T) {
+	h := startFollower(t)
+	flood := func(firstSequence uint64, interval time.Duration) {
+		for sequence := firstSequence; sequence < firstSequence+100; sequence++ {
+			h.clock += interval
+			batch, qc := h.makeBatch(2, sequence, wire.Inputs{{byte(sequence)}})
+			h.deliver(2, &qc.Manifest, batch)
+		}
+	}
+	flood(1, 0)
+	require.Equal(t, "the acknowledgements of a burst", len(takeSent[*wire.Ack](h, 2)), int(manifestBurst/minBatchInterval))
+	flood(101, minBatchInterval)
+	require.Equal(t, "the held manifests", len(h.view.laneByID[2].manifests), maxHeldManifestCount)
+	require.Equal(t, "the penalties, which a parse would cause", len(h.penalized), 0)
+
+	h.sendCut(h.view.laneByID[2].manifests[maxHeldManifestCount-1].entry)
+	require.Equal(t, "the penalties once a cut names one", len(h.penalized), 1)
+	h.commit(2)
+	require.Equal(t, "the held batches after its commit", len(h.view.laneByID[2].batches), 1)
+}
+
+func TestWithheldCutAndBatchAreFetchedFromPeers(t *testing.T) {
+	h := startFollower(t)
+	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
+	cut := h.makeCut(qc.GetEntry())
+	h.deliver(3, &wire.Heartbeat{Epoch: 1, CutHeight: cut.Height})
+	h.runFor(delay)
+	require.Equal(t, "the requests for cuts", len(takeSent[*wire.CutRequest](h, 3)), 1)
+	h.deliver(3, cut)
+	h.runFor(delay)
+	h.deliver(0, qc)
+	h.runFor(2 * delay)
+	require.Equal(t, "member 3 was asked for the batch", len(takeSent[*wire.BatchRequest](h, 3)) > 0, true)
+	h.deliver(3, batch)
+	require.Equal(t, "the block's entries", len(h.blocks[2].Entries), 1)
+}
+
+func TestLeadersConflictingSignaturesReachEveryone(t *testing.T) {
+	for name, makeSecond := range map[string]func(h *harness, first wire.Cut) *wire.Cut{
+		"two cuts for one height": func(h *harness, first wire.Cut) *wire.Cut { first.Time++; return h.signCut(&first) },
+		"a manifest taken back":   func(h *harness, _ wire.Cut) *wire.Cut { return h.makeCut() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startFollower(t)
+			first := h.makeCut(h.spread(2, 1, h.makeInputs(1)))
+			h.deliver(0, first)
+			h.deliver(3, &wire.Heartbeat{Epoch: 1, CommittedHeight: 1, NextCutHash: certificate.Hash{1}})
+			require.Equal(t, "the cuts shown to a peer with another", len(takeSent[*wire.Cut](h, 3)), 1)
+			second := makeSecond(h, *first)
+			forged := *second
+			forged.Signature[0] ^= 1
+			h.deliver(2, &forged)
+			h.requireOnTime()
+			h.deliver(3, second)
+			require.Equal(t, "the member has seen a fault", h.observe().Fault != "", true)
+			require.Equal(t, "the broadcast cuts", len(takeSent[*wire.Cut](h, everyone)), 2)
+		})
+	}
+}
+
+func TestMessagesWaitForTheirViewAndEndWithIt(t *testing.T) {
+	h := startHarness(t, 2)
+	h.spread(3, 1, h.makeInputs(1))
+	batch, qc := h.makeBatch(3, 2, h.makeInputs(1))
+	batch.View, qc.View, h.sent = 1, 1, nil
+	h.deliver(3, &qc.Manifest, batch)
+	require.Equal(t, "the messages before the view", len(h.sent), 0)
+	h.voter.EnterView(1)
+	h.advance()
+	require.Equal(t, "the acknowledgements", len(takeSent[*wire.Ack](h, 3)), 1)
+	require.Equal(t, "the held manifests", len(h.view.laneByID[3].manifests), 1)
+}
+
+func TestLeaderNamesTheNewestQCWithinItsWindow(t *testing.T) {
+	h := startHarness(t, 0)
+	for sequence := uint64(1); sequence <= 2*CutWindow; sequence++ {
+		h.spread(2, sequence, h.makeInputs(1))
+		h.runFor(minBatchInterval)
+	}
+	require.Equal(t, "the cuts without a commit", len(takeSent[*wire.Cut](h, everyone)), CutWindow)
+	_, withheld := h.makeBatch(3, 7, h.makeInputs(1))
+	h.deliver(1, withheld)
+	h.commit(1)
+	entries := takeSent[*wire.Cut](h, everyone)[0].Entries
+	require.Equal(t, "the sequences of origins 2 and 3", [2]uint64{entries[0].Sequence, entries[1].Sequence}, [2]uint64{2 * CutWindow, 7})
+}
+
+func TestLeaderSharesTheInlineRoomAndPenalizesAForger(t *testing.T) {
+	h := startHarness(t, 0)
+	h.sent = nil
+	forged := slices.Clone(h.makeInputs(1)[0])
+	forged[len(forged)-1] ^= 1
+	h.deliver(2, &wire.Forward{Inputs: slices.Repeat(wire.Inputs{forged}, wire.MaxInlineSize)})
+	h.deliver(3, &wire.Forward{Inputs: h.makeInputs(10)})
+	h.runFor(peers.TickInterval)
+	inline := takeSent[*wire.Cut](h, everyone)[0].Inline
+	require.Equal(t, "the sizes of the groups", [2]int{len(inline[0].Inputs), len(inline[1].Inputs)}, [2]int{wire.MaxInlineSize - 10, 10})
+	require.Equal(t, "the block's entries", len(h.blocks[2].Entries), 10)
+	require.Equal(t, "only the forger is penalized", slices.Equal(h.penalized, []certificate.MemberID{2}), true)
+}
+
+func TestLeaderWithADiscontinuityDefersRedemptions(t *testing.T) {
+	h := startHarness(t, 0)
+	h.sent, h.hasDiscontinuity = nil, true
+	h.runFor(peers.IdleBlockInterval)
+	require.Equal(t, "DefersRedemptions", takeSent[*wire.Cut](h, everyone)[0].DefersRedemptions, true)
+}

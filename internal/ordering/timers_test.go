@@ -1,0 +1,173 @@
+package ordering
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	unnamedCause = "a certified manifest is in no cut"
+	unknownCause = "leader's cut follows a gap or names an unknown manifest"
+	blockedCause = "members cannot vote for the leader's block"
+)
+
+func (h *harness) fillWindow() {
+	for h.cutHeight < h.voter.CertifiedHeight()+CutWindow {
+		h.sendCut()
+	}
+}
+
+func TestLeaderOwesAFirstCutAndOneInEachIdleInterval(t *testing.T) {
+	h := startHarness(t, 1)
+	h.requireLateAfter(late, "new leader sent no valid cut")
+	h.sendCut()
+	h.requireLateAfter(peers.IdleBlockInterval+late, "leader sent no cut")
+}
+
+func TestLeaderIsTimedOnAQCThatItHasBeenSent(t *testing.T) {
+	h := startFollower(t)
+	entry := h.spread(2, 1, h.makeInputs(1))
+	h.requireLateAfter(late, unnamedCause)
+	require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)
+	require.Equal(t, "the leader was asked directly", len(takeSent[*wire.CutRequest](h, 0)) > 0, true)
+	h.sendCut(entry)
+	h.requireOnTime()
+	require.Equal(t, "the block's entries", len(h.blocks[2].Entries), 1)
+}
+
+func TestInvalidQCStartsNoTimer(t *testing.T) {
+	h := startFollower(t)
+	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
+	qc.Signatures[1] = qc.Signatures[0]
+	h.deliver(2, &qc.Manifest, batch, qc)
+	h.runFor(2 * late)
+	h.requireOnTime()
+	require.Equal(t, "the penalties", len(h.penalized), 1)
+}
+
+// The origin has kept its QC from the leader, which so cuts without it when the window opens.
+func TestSlowCommitsNeverCountAgainstTheLeader(t *testing.T) {
+	h := startFollower(t)
+	h.fillWindow()
+	entry := h.spread(2, 1, h.makeInputs(1))
+	for height := uint64(2); height <= 3; height++ {
+		h.runFor(10 * late)
+		h.requireOnTime()
+		h.commit(height)
+		h.runFor(delay)
+		h.requireOnTime()
+		if height == 2 {
+			h.sendCut()
+		}
+	}
+	h.sendCut(entry)
+	h.requireOnTime()
+}
+
+func TestLeaderCannotHideBehindAWindowOfOtherCuts(t *testing.T) {
+	h := startFollower(t)
+	h.fillWindow()
+	h.spread(2, 1, h.makeInputs(1))
+	for height := uint64(2); height < 12; height++ {
+		h.runFor(delay)
+		h.commit(height)
+		h.sendCut()
+	}
+	h.requireLate(unnamedCause)
+}
+
+func TestCutFarBeyondTheWindowStopsNoTimer(t *testing.T) {
+	h := startFollower(t)
+	entry := h.spread(2, 1, h.makeInputs(1))
+	h.runFor(late - delay)
+	for range acceptWindow {
+		h.sendCut()
+	}
+	h.sendCut(entry)
+	require.Equal(t, "the accepted height", h.view.cuts.getAcceptedHeight(), 1+acceptWindow)
+	require.Equal(t, "IsTiming", h.IsTiming(), true)
+}
+
+func TestFullWindowDoesNotExtendANewLeadersDeadline(t *testing.T) {
+	h := startHarness(t, 2)
+	h.voter.Receive(1, h.makeNewView(1))
+	h.advance()
+	h.runFor(delay)
+	h.fillWindow()
+	h.spread(3, 1, h.makeInputs(1))
+	h.requireLateAfter(late-delay, unnamedCause)
+}
+
+func (h *harness) makeNewView(view uint64) *wire.NewView {
+	genesis := h.council.Tip
+	message := &wire.NewView{Statement: h.council.Sign(certificate.MemberID(view), certificate.Statement{
+		Kind: certificate.KindNewView, Epoch: 1, View: view, Height: genesis.Height, Hash: genesis.Hash(),
+	})}
+	for _, id := range h.listPeers() {
+		message.ViewChanges = append(message.ViewChanges, h.council.Sign(id, certificate.Statement{Kind: certificate.KindViewChange, Epoch: 1, View: view}))
+	}
+	return message
+}
+
+func TestLeaderMustKeepCuttingForABacklog(t *testing.T) {
+	h := startFollower(t)
+	h.sendCut(h.spread(2, 1, h.makeInputs(1000)))
+	h.requireLateAfter(late, "leader did not serve a backlog")
+	require.Equal(t, "the demanded height", takeSent[*wire.CutRequest](h, 0)[0].DemandedHeight, 1+pipelineDepth)
+}
+
+// The leader could otherwise replace an honest origin's manifest by one of its own making.
+func TestManifestWithoutAQCStopsNoTimer(t *testing.T) {
+	h := startFollower(t)
+	batch, qc := h.makeBatch(2, 1000, h.makeInputs(1))
+	h.sendCut(qc.GetEntry())
+	h.deliver(0, &qc.Manifest, batch)
+	h.requireLateAfter(late, unknownCause)
+	require.Equal(t, "the leader was asked for the QC", len(takeSent[*wire.ManifestRequest](h, 0)) > 0, true)
+	h.deliver(0, qc)
+	h.requireOnTime()
+}
+
+func TestCutAfterAGapStopsNoTimer(t *testing.T) {
+	h := startFollower(t)
+	withheld := h.makeCut()
+	h.sendCut()
+	h.requireLateAfter(late, unknownCause)
+	h.deliver(3, withheld)
+	h.requireOnTime()
+}
+
+func TestCutThatOtherMembersMayFindUntimelyMustCommitSoon(t *testing.T) {
+	h := startFollower(t)
+	cut := h.makeCut()
+	cut.Time = cut.Time.Add(2900 * time.Millisecond)
+	h.deliver(0, h.signCut(cut))
+	h.requireLateAfter(late, blockedCause)
+	h.commit(2)
+	h.requireOnTime()
+}
+
+func TestRejoinIsDeferredOnlyInAYoungView(t *testing.T) {
+	rejoin := func(h *harness) wire.Entry {
+		return h.spread(3, 1, wire.Inputs{h.council.NewRejoin(3, 1, certificate.Hash{1}).Bytes()})
+	}
+	t.Run("too early", func(t *testing.T) {
+		h := startHarness(t, 2)
+		h.voter.Receive(1, h.makeNewView(1))
+		h.advance()
+		h.sendCut(rejoin(h))
+		h.requireLateAfter(late, blockedCause)
+	})
+	t.Run("too late", func(t *testing.T) {
+		h := startFollower(t)
+		cut := h.makeCut(rejoin(h))
+		cut.DefersRejoins = true
+		h.deliver(0, h.signCut(cut))
+		h.requireLateAfter(late, "leader keeps a rejoin or a redemption out of its blocks")
+	})
+}

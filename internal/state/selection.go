@@ -1,0 +1,410 @@
+package state
+
+import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// Every member derives a block from its parent and its cut, in two steps. Select, in this file, takes
+// inputs from the principals in turn, by their sizes. BuildSelection then orders those that fit by their real costs.
+// No rule here decides whether a block is valid, so the log and its replay do not depend on them. Members
+// that differ in one cannot agree on a block, so a change needs a new version of package wire.
+const (
+	// baseCharge is what each principal gets in a block before any gets more.
+	baseCharge = 16
+	// minExcessCharge is what all principals together may exceed baseCharge by. Half of their base charges
+	// replaces it if that is more. So ten principals can fill only a small block, which delays the others little.
+	minExcessCharge = MaxActionCost
+	// chargeUnitSize is the bytes for which an input is charged one unit, if that is more than its cost.
+	chargeUnitSize = 384
+	// The sources of a block share sharedRunCount runs equally, and each has at least minSourceRunCount.
+	sharedRunCount    = 3 * MaxBlockCost
+	minSourceRunCount = MaxBlockCost / 4
+)
+
+func computeCharge(input *Input, cost int) int {
+	return max(cost, divideUp(len(input.encoded)+len(input.proof), chargeUnitSize))
+}
+
+func getExcessLimit(baseTotal int) int { return max(minExcessCharge, baseTotal/2) }
+
+// getSpareExcess gives principalCount principals with a backlog the base charges that the rest of ten floods would take.
+func getSpareExcess(principalCount int) int { return minExcessCharge + (10-principalCount)*baseCharge }
+
+// Source is the candidates for which one member answers. A forgery drops the rest of them from the block.
+type Source []*Candidates
+
+// Draft is what a cut says about a block.
+type Draft struct {
+	Height                           uint64
+	Block                            BlockContext
+	Sources                          []Source
+	DefersRejoins, DefersRedemptions bool
+	InheritedPart                    []byte
+}
+
+// Selection is the inputs that a block may hold.
+type Selection struct {
+	// Required must pass Machine.Verify before Select gives the final result. Next is what the next block will probably need.
+	Required, Next Verification
+	// These report an input that the Draft keeps out.
+	HasDeferredRejoin, HasDeferredRedemption bool
+
+	draft  *Draft
+	parent *Layer
+	// queues has each principal with a selected input.
+	queues []*principalQueue
+	// turns has one element for each input. A turn stands for the next of its queue's selected inputs.
+	turns []*principalQueue
+	// isTruncated reports candidates beyond the limits.
+	isTruncated, isFull bool
+}
+
+// IsFull reports that the principals have more within baseCharge than the block can take.
+func (s *Selection) IsFull() bool { return s.isFull }
+
+// CountPrincipals returns the number of principals with an input in the selection.
+func (s *Selection) CountPrincipals() int { return len(s.queues) }
+
+// cursor is the position of one Select in a run.
+type cursor struct {
+	run            *run
+	offset, source int
+	// ordinal orders the cursors whose next inputs compare as equal.
+	ordinal int
+	// isKeyChecked reports that the run's key may sign.
+	isKeyChecked bool
+}
+
+// cursorHeap has the cursor with the principal's next input first. Each has an input left.
+type cursorHeap []cursor
+
+func (c *cursor) getInput() *Input { return c.run.inputs[c.offset] }
+
+func (h cursorHeap) Len() int      { return len(h) }
+func (h cursorHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *cursorHeap) Push(any)     { panic("state: cursorHeap only shrinks") }
+
+func (h *cursorHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
+func (h cursorHeap) Less(i, j int) bool {
+	return cmp.Or(compareInputs(h[i].getInput(), h[j].getInput()), h[i].ordinal-h[j].ordinal) < 0
+}
+
+// restore follows a move of the first cursor.
+func (h *cursorHeap) restore() {
+	if first := &(*h)[0]; first.offset < len(first.run.inputs) {
+		heap.Fix(h, 0)
+		return
+	}
+	heap.Pop(h)
+}
+
+// principalQueue is the candidates of one principal, or the members' inputs of one source.
+type principalQueue struct {
+	name    string
+	source  int
+	cursors cursorHeap
+	// head is the next candidate, which is at the first cursor.
+	head *Input
+	// rank is 0 for the first input, and otherwise the charge with head.
+	rank, charge int
+	isReserved   bool
+
+	selected []*Input
+	// BuildSelection sets these. nextCharge is that of selected[nextIndex], or 0 if it is not known.
+	nextIndex, nextCharge, orderedCharge int
+}
+
+// queueHeap has the queue with the next turn first. The order is total, so it does not depend on the order of insertion.
+type queueHeap []*principalQueue
+
+func (h queueHeap) Len() int      { return len(h) }
+func (h queueHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *queueHeap) Push(any)     { panic("state: queueHeap only shrinks") }
+
+func (h *queueHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
+func (h queueHeap) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	switch {
+	case a.rank != b.rank:
+		return a.rank < b.rank
+	case a.isReserved != b.isReserved:
+		return a.isReserved
+	case a.head.request.ID != b.head.request.ID:
+		return string(a.head.request.ID[:]) < string(b.head.request.ID[:])
+	}
+	return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.source, b.source)) < 0
+}
+
+// selector is the state of one call of Select.
+type selector struct {
+	*Selection
+	machine         *Machine
+	committed, base *Directory
+	// These are indexed by source. isLimited reports runs that openCursors has left out.
+	isDropped, isLimited []bool
+	isSelected           map[certificate.RequestKey]bool
+	// baseTotal and excessTotal are the parts of the principals' charges up to baseCharge and above it.
+	baseTotal, excessTotal int
+	// groupIndexes maps a source to its group in Required or Next.
+	groupIndexes map[int]int
+}
+
+// Select chooses the inputs of draft's block on top of parent, or of the committed state if parent is nil.
+// It assumes that unverified inputs are authentic, and lists them. Once that list is empty, the
+// result depends only on parent and draft.
+func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
+	s := &selector{
+		Selection: &Selection{draft: draft, parent: parent}, machine: m, committed: m.Directory(), base: m.Directory(),
+		isDropped: make([]bool, len(draft.Sources)), isLimited: make([]bool, len(draft.Sources)),
+		isSelected: map[certificate.RequestKey]bool{}, groupIndexes: map[int]int{},
+	}
+	if parent != nil {
+		s.base = parent.directory
+	}
+	queues := s.collectQueues()
+	s.takeTurns(&queues, 1, s.addToBlock)
+	s.isTruncated, s.isFull = len(queues) > 0, s.baseTotal+s.excessTotal >= MaxBlockCost
+	for source, isLimited := range s.isLimited {
+		s.isTruncated = s.isTruncated || isLimited && !s.isDropped[source]
+	}
+	clear(s.groupIndexes)
+	s.takeTurns(&queues, 2, func(queue *principalQueue) bool {
+		s.requestVerification(&s.Next, queue)
+		return true
+	})
+	return s.Selection
+}
+
+func (s *selector) collectQueues() queueHeap {
+	type owner struct {
+		name   string
+		source int
+	}
+	var queues queueHeap
+	byOwner := map[owner]*principalQueue{}
+	for sourceIndex := range s.draft.Sources {
+		for _, position := range s.openCursors(sourceIndex) {
+			key := owner{name: position.run.inputs[position.offset].Principal()}
+			if key.name == "" {
+				key.source = sourceIndex
+			}
+			queue := byOwner[key]
+			if queue == nil {
+				queue = &principalQueue{name: key.name, source: key.source}
+				byOwner[key], queues = queue, append(queues, queue)
+			}
+			position.ordinal = len(queue.cursors)
+			queue.cursors = append(queue.cursors, position)
+		}
+	}
+	for _, queue := range queues {
+		heap.Init(&queue.cursors)
+		s.findHead(queue)
+	}
+	heap.Init(&queues)
+	return queues
+}
+
+// openCursors returns the first runs of a source that have a candidate. Their number is limited, since a source that stays
+// in the cuts could otherwise make every block look at thousands of names that it has invented. Runs with priority have a limit of their own.
+func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
+	limit := max(minSourceRunCount, sharedRunCount/len(s.draft.Sources))
+	var ordinaryCount, priorityCount int
+	for index, candidates := range s.draft.Sources[sourceIndex] {
+		if slices.Contains(s.draft.Sources[sourceIndex][:index], candidates) { // two cursors must not share a run, since either may shorten it
+			continue
+		}
+		candidates.dropEmptyRuns()
+		for i := range candidates.runs {
+			position, count := cursor{run: &candidates.runs[i], source: sourceIndex}, &ordinaryCount
+			if position.run.hasPriority {
+				count = &priorityCount
+			}
+			if *count == limit {
+				s.isLimited[sourceIndex] = true
+			} else if s.findCandidate(&position) {
+				cursors = append(cursors, position)
+				*count++
+			}
+		}
+	}
+	return cursors
+}
+
+// findCandidate moves position to its next candidate, and reports false if it has none.
+func (s *selector) findCandidate(position *cursor) bool {
+	for position.offset < len(position.run.inputs) {
+		if !s.skipUnorderable(position) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Candidates) dropEmptyRuns() {
+	remaining := c.runs[:0]
+	for _, held := range c.runs {
+		if len(held.inputs) > 0 {
+			remaining = append(remaining, held)
+		}
+	}
+	clear(c.runs[len(remaining):])
+	c.runs = remaining
+}
+
+// takeTurns passes one head after another to take, until the charges reach those of blockCount blocks. take reports whether it used the turn.
+func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*principalQueue) bool) {
+	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*max(getExcessLimit(s.baseTotal), getSpareExcess(len(*queues))) {
+		queue := (*queues)[0]
+		position := &queue.cursors[0]
+		if !s.isDropped[position.source] && !s.isSelected[queue.head.key] && take(queue) {
+			s.isSelected[queue.head.key] = true
+			s.chargeHead(queue)
+		}
+		position.offset++
+		queue.cursors.restore()
+		if s.findHead(queue) {
+			heap.Fix(queues, 0)
+		} else {
+			heap.Pop(queues)
+		}
+	}
+}
+
+// chargeHead leaves a principal's first input out of the excess, so that large ones cannot end the first round.
+func (s *selector) chargeHead(queue *principalQueue) {
+	before := queue.charge
+	queue.charge += computeCharge(queue.head, queue.head.GetMinCost())
+	s.baseTotal += min(queue.charge, baseCharge) - min(before, baseCharge)
+	if before > 0 {
+		s.excessTotal += max(queue.charge, baseCharge) - max(before, baseCharge)
+	}
+}
+
+func (s *selector) addToBlock(queue *principalQueue) bool {
+	input := queue.head
+	if !s.requestVerification(&s.Required, queue) && s.isDroppingSource(input) {
+		s.isDropped[queue.cursors[0].source] = true
+		return false
+	}
+	if len(queue.selected) == 0 {
+		s.queues = append(s.queues, queue)
+		if queue.isReserved && mayHoldChangeSet(input.request.Kind) && !input.isPrepared.Load() {
+			s.Required.ChangeSets = append(s.Required.ChangeSets, input)
+		}
+	}
+	queue.selected, s.turns = append(queue.selected, input), append(s.turns, queue)
+	return true
+}
+
+// isDroppingSource reports an input that no honest origin lists. An approval can become stale in a batch, and the builder then refuses only that input.
+func (s *selector) isDroppingSource(input *Input) bool {
+	err := s.base.authenticateInput(input)
+	return err != nil && !errors.Is(err, ErrStaleCertificate)
+}
+
+func mayHoldChangeSet(kind certificate.RequestKind) bool {
+	return kind == certificate.RequestGovernance || kind == certificate.RequestReview
+}
+
+// requestVerification adds the head of queue to work, unless it is checked, and reports whether it did.
+func (s *selector) requestVerification(work *Verification, queue *principalQueue) bool {
+	if queue.head.isChecked.Load() {
+		return false
+	}
+	source := queue.cursors[0].source
+	index, found := s.groupIndexes[source]
+	if !found {
+		index = len(work.Groups)
+		s.groupIndexes[source], work.Groups = index, append(work.Groups, nil)
+	}
+	work.Groups[index] = append(work.Groups[index], queue.head)
+	return true
+}
+
+// findHead sets the queue's head and rank, and reports false if it has no candidate left.
+func (s *selector) findHead(queue *principalQueue) bool {
+	for len(queue.cursors) > 0 {
+		position := &queue.cursors[0]
+		if s.isDropped[position.source] {
+			heap.Pop(&queue.cursors)
+			continue
+		}
+		if s.skipUnorderable(position) {
+			queue.cursors.restore()
+			continue
+		}
+		queue.head = position.getInput()
+		queue.isReserved = queue.head.Request() == nil || s.base.isReserved(queue.head)
+		if queue.charge > 0 {
+			queue.rank = queue.charge + computeCharge(queue.head, queue.head.GetMinCost())
+		}
+		return true
+	}
+	return false
+}
+
+// skipUnorderable moves position past the inputs that cost their principal no turn, since anyone can replay them. It reports whether it did.
+func (s *selector) skipUnorderable(position *cursor) bool {
+	start, startLength := position.offset, len(position.run.inputs)
+	for position.offset < len(position.run.inputs) {
+		isOrderable, isObsolete := s.checkCandidate(position.run.inputs[position.offset])
+		if isOrderable {
+			break
+		}
+		if isObsolete && position.offset == 0 {
+			position.run.inputs = position.run.inputs[1:]
+		} else {
+			position.offset++
+		}
+	}
+	if position.offset != start || len(position.run.inputs) != startLength {
+		return true
+	}
+	request := position.run.inputs[position.offset].Request()
+	if position.isKeyChecked || request == nil {
+		return false
+	}
+	position.isKeyChecked = true
+	if errors.Is(s.base.CheckSigningKey(request), ErrInactiveKey) {
+		position.offset = len(position.run.inputs)
+		return true
+	}
+	return false
+}
+
+// checkCandidate makes the checks that need no signature. isObsolete holds on every descendant of the committed state.
+func (s *selector) checkCandidate(input *Input) (isOrderable, isObsolete bool) {
+	now, request := s.draft.Block.Time, input.Request()
+	if request == nil {
+		if s.base.checkMemberInput(input, now) != nil {
+			return false, false
+		}
+		isDeferred := input.IsRejoin() && s.draft.DefersRejoins
+		s.HasDeferredRejoin = s.HasDeferredRejoin || isDeferred
+		return !isDeferred, false
+	}
+	idTime := request.ID.Time()
+	if idTime < now.Add(-certificate.RequestWindow) || idTime > now.Add(certificate.RequestWindow) {
+		return false, idTime < s.committed.time.Add(-certificate.RequestWindow)
+	}
+	if index, isOrdered := s.machine.findOrdered(s.parent, s.committed, input.key, idTime); isOrdered {
+		return false, index < s.committed.logSize
+	}
+	isDeferred := request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions
+	s.HasDeferredRedemption = s.HasDeferredRedemption || isDeferred
+	return !isDeferred, false
+}

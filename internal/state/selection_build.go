@@ -1,0 +1,179 @@
+package state
+
+import (
+	"bytes"
+	"container/heap"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// largeTurnInterval is the number of heights between two blocks that start with one input above baseCharge, whatever its cost.
+const largeTurnInterval = 4
+
+// BuiltBlock is the result of BuildSelection.
+type BuiltBlock struct {
+	Layer   *Layer
+	Entries [][]byte
+	// HasBacklog reports candidates that a later block can order, and IsFull that this one reached MaxBlockCost or MaxBlockSize.
+	HasBacklog, IsFull bool
+}
+
+// selectionBuilder is the state of one call of BuildSelection.
+type selectionBuilder struct {
+	*executor
+	// executed has the inputs that have had their turn.
+	executed               []*Input
+	baseTotal, excessTotal int
+	isBlockFull            bool
+}
+
+// BuildSelection executes the block of a selection whose Required is empty. An error means that the draft is invalid, or that the
+// state has reached a rules version that this program lacks.
+func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
+	var inputs []*Input
+	queues := selection.queues
+	for _, queue := range queues {
+		inputs = append(inputs, queue.selected...)
+	}
+	e, err := m.startBlock(selection.parent, selection.draft.Block, inputs)
+	if err != nil {
+		return nil, err
+	}
+	e.isMetered = true
+	if e.IsLoading() {
+		if err := e.addInheritedPart(selection.draft.InheritedPart); err != nil {
+			return nil, err
+		}
+	}
+	e.addSystemEntries()
+	b := &selectionBuilder{executor: e, executed: make([]*Input, 0, len(inputs))}
+	if selection.draft.Height%largeTurnInterval == 0 {
+		b.orderLargeInput(queues, selection.draft.Height)
+	}
+	b.orderBaseCharges(selection.turns)
+	hasBacklog := b.orderExcess(queues)
+	m.reportExecution(b.executed)
+	e.addRecheckedDecisions()
+	layer, isFull := e.finishBlock(), b.isBlockFull || b.baseTotal+b.excessTotal >= MaxBlockCost
+	return &BuiltBlock{Layer: layer, Entries: e.entries, HasBacklog: hasBacklog || selection.isTruncated, IsFull: isFull}, e.unknownRulesErr
+}
+
+// meterNext sets the charge of the queue's next input, and reports false if it has none. An input that is too costly to order is dropped.
+func (b *selectionBuilder) meterNext(queue *principalQueue) bool {
+	for queue.nextCharge == 0 && queue.nextIndex < len(queue.selected) {
+		input := queue.selected[queue.nextIndex]
+		metering, err := b.meterEstimate(input)
+		if err == nil {
+			queue.nextCharge = computeCharge(input, metering.cost)
+			break
+		}
+		queue.nextIndex++
+		queue.orderedCharge += baseCharge // the estimate was work too
+		if queue.orderedCharge > minExcessCharge {
+			queue.selected = queue.selected[:queue.nextIndex]
+		}
+	}
+	return queue.nextCharge > 0
+}
+
+// orderNext orders the queue's metered input, unless the block is full. An input that the state refuses leaves no trace, but is charged.
+func (b *selectionBuilder) orderNext(queue *principalQueue) {
+	input := queue.selected[queue.nextIndex]
+	b.isBlockFull = b.baseTotal+b.excessTotal+queue.nextCharge > MaxBlockCost
+	if !b.isBlockFull && b.checkDenialIsSafe(input) == nil {
+		b.isBlockFull = errors.Is(b.orderInput(input), ErrBlockFull)
+	}
+	if b.isBlockFull {
+		return
+	}
+	b.executed = append(b.executed, input)
+	excess := queue.getNextExcess()
+	b.baseTotal += queue.nextCharge - excess
+	b.excessTotal += excess
+	queue.orderedCharge += queue.nextCharge
+	queue.nextIndex, queue.nextCharge = queue.nextIndex+1, 0
+}
+
+func (q *principalQueue) getNextExcess() int {
+	return max(q.orderedCharge+q.nextCharge, baseCharge) - max(q.orderedCharge, baseCharge)
+}
+
+// orderLargeInput draws one of the principals whose first input exceeds baseCharge. Cheaper inputs would otherwise always go before it.
+func (b *selectionBuilder) orderLargeInput(queues []*principalQueue, height uint64) {
+	var winner *principalQueue
+	var lowestTicket certificate.Hash
+	for _, queue := range queues {
+		if !b.meterNext(queue) || queue.nextCharge <= baseCharge || queue.nextIndex > 0 {
+			continue
+		}
+		ticket := sha256.Sum256(append(binary.BigEndian.AppendUint64([]byte{byte(queue.source)}, height), queue.name...))
+		if winner == nil || bytes.Compare(ticket[:], lowestTicket[:]) < 0 {
+			winner, lowestTicket = queue, ticket
+		}
+	}
+	if winner != nil {
+		b.orderNext(winner)
+	}
+}
+
+// orderBaseCharges gives each principal its inputs up to baseCharge, in the order of Select.
+func (b *selectionBuilder) orderBaseCharges(turns []*principalQueue) {
+	for _, queue := range turns {
+		if b.isBlockFull {
+			return
+		}
+		if queue.orderedCharge < baseCharge && b.meterNext(queue) && queue.getNextExcess() == 0 {
+			b.orderNext(queue)
+		}
+	}
+}
+
+// rankNext prepares queue for a turn of orderExcess, and reports false if it has no input left.
+func (b *selectionBuilder) rankNext(queue *principalQueue) bool {
+	if !b.meterNext(queue) {
+		return false
+	}
+	queue.head, queue.rank = queue.selected[queue.nextIndex], queue.orderedCharge+queue.nextCharge
+	return true
+}
+
+// orderExcess always continues with the principal whose charge would be lowest. It reports whether an input remains.
+func (b *selectionBuilder) orderExcess(queues queueHeap) (hasBacklog bool) {
+	if b.isBlockFull {
+		return true
+	}
+	remaining := queues[:0]
+	for _, queue := range queues {
+		queue.isReserved = false // Select left that of its last head
+		if b.rankNext(queue) {
+			remaining = append(remaining, queue)
+		}
+	}
+	heap.Init(&remaining)
+	// Fewer than ten principals may take what ten floods would, and a burst of large inputs from many is no flood.
+	limit := max(getExcessLimit(b.baseTotal), getSpareExcess(len(remaining)), len(remaining)*baseCharge*3/4)
+	for len(remaining) > 0 {
+		queue := remaining[0]
+		if b.excessTotal+queue.getNextExcess() > limit {
+			return true
+		}
+		// Only a principal's first change set is checked outside the consensus goroutine.
+		isUnprepared := queue.nextIndex > 0 && queue.nextCharge > maxInlineCost && mayHoldChangeSet(queue.head.request.Kind)
+		if !isUnprepared {
+			b.orderNext(queue)
+		}
+		hasBacklog = hasBacklog || isUnprepared
+		switch {
+		case b.isBlockFull:
+			return true
+		case isUnprepared || !b.rankNext(queue):
+			heap.Pop(&remaining)
+		default:
+			heap.Fix(&remaining, 0)
+		}
+	}
+	return hasBacklog
+}
