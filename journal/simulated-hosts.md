@@ -62,6 +62,7 @@ The readers use the production limiter. Byzantine members compute in no time.
 | Reading a frame | 20 µs, and 1 ns a byte | Estimated from the [transport's round trip](transport.md) |
 | An event or a send, on the consensus goroutine | 3 or 2 µs, and 0.5 µs for each input or vote | Estimated |
 | Executing a block | 100 µs, and 10 µs for each honest request | [Measured](cpu-per-block.md) for a request |
+| Selecting a block's inputs | 80 ns for each run, and 400 ns for each check of a candidate | Fitted to four drafts, of which the largest has 61,440 runs and takes 7 ms |
 | Executing a colluding principal's request | 50 µs for each unit of its cost | The most that metering allows |
 
 Each direction between two sites has the strategy's bandwidth, shared equally between busy connections. With 31 members at 2,000/s the

@@ -27,6 +27,9 @@ const (
 	// blockCost and requestCost cover execution, hashing and storage.
 	blockCost   = 100 * time.Microsecond
 	requestCost = 10 * time.Microsecond
+	// A selection takes runCost for each run of its sources, and candidateCost for each check of a candidate.
+	runCost       = 80 * time.Nanosecond
+	candidateCost = 400 * time.Nanosecond
 	// unitCost is the most that a unit of metered cost may take on the consensus goroutine.
 	unitCost = 50 * time.Microsecond
 	// byteCost is for each pass over a byte: decryption, or a hash.
@@ -104,6 +107,11 @@ func (p *process) chargeExecution(inputs []*state.Input) {
 		}
 	}
 	p.sim.chargeCost(blockCost + min(cost, unitCost*state.MaxBlockCost))
+}
+
+// chargeSelection is the state.Options.ObserveSelection of a member.
+func (s *simulation) chargeSelection(work state.SelectionWork) {
+	s.chargeCost(runCost*time.Duration(work.RunCount) + candidateCost*time.Duration(work.CheckCount))
 }
 
 func countInputs(message wire.Message) (count int) {

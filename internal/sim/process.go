@@ -70,7 +70,8 @@ func (p *process) open() (err error) {
 		return err
 	}
 	p.ledger, err = ledger.Open(node.disk, dataPath, s.council, s.genesisEntries, ledger.Options{
-		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution}, Logger: logger,
+		Store: logstore.Options{Layout: s.layout}, Logger: logger,
+		State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution, ObserveSelection: s.chargeSelection},
 	})
 	if err != nil {
 		return err

@@ -70,6 +70,9 @@ func (s *Selection) IsFull() bool { return s.isFull }
 // CountPrincipals returns the number of principals with an input in the selection.
 func (s *Selection) CountPrincipals() int { return len(s.queues) }
 
+// SelectionWork counts the steps of one Select: the runs of its sources, and its checks of a candidate.
+type SelectionWork struct{ RunCount, CheckCount int }
+
 // cursor is the position of one Select in a run.
 type cursor struct {
 	run            *run
@@ -160,6 +163,7 @@ type selector struct {
 	baseTotal, excessTotal int
 	// groupIndexes maps a source to its group in Required or Next.
 	groupIndexes map[int]int
+	work         SelectionWork
 }
 
 // Select chooses the inputs of draft's block on top of parent, or of the committed state if parent is nil.
@@ -185,6 +189,9 @@ func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
 		s.requestVerification(&s.Next, queue)
 		return true
 	})
+	if m.observeSelection != nil {
+		m.observeSelection(s.work)
+	}
 	return s.Selection
 }
 
@@ -228,6 +235,7 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 			continue
 		}
 		candidates.dropEmptyRuns()
+		s.work.RunCount += len(candidates.runs)
 		for i := range candidates.runs {
 			position, count := cursor{run: &candidates.runs[i], source: sourceIndex}, &ordinaryCount
 			if position.run.hasPriority {
@@ -388,6 +396,7 @@ func (s *selector) skipUnorderable(position *cursor) bool {
 
 // checkCandidate makes the checks that need no signature. isObsolete holds on every descendant of the committed state.
 func (s *selector) checkCandidate(input *Input) (isOrderable, isObsolete bool) {
+	s.work.CheckCount++
 	now, request := s.draft.Block.Time, input.Request()
 	if request == nil {
 		if s.base.checkMemberInput(input, now) != nil {
