@@ -107,6 +107,7 @@ func (o *Orderer) finishParsing(job *Job) {
 		isAttributed := o.isLeader() || group.batch != nil && job.cut.isAccepted
 		if isForged && isAttributed && group.origin != o.config.Self {
 			o.host.Penalize(group.origin, "forged input")
+			o.closeInlinePath(group.origin)
 		}
 	}
 	job.cut.parsed.isFinished = true

@@ -20,6 +20,8 @@ type fetcherState struct {
 	server    certificate.MemberID
 	hasServer bool
 	nextIndex int
+	// servedAt is the arrival of that batch.
+	servedAt time.Duration
 	// claims has the cut heights that peers have reported above this member's, oldest first, and one for each peer at most.
 	claims []claim
 }
@@ -109,6 +111,22 @@ func (o *Orderer) fetchBatches(held *heldCut) {
 			}
 		}
 	}
+}
+
+// findLostBatch returns since when every peer has been asked for a batch of the next block, and none has sent any batch, or 0.
+// Its holders have then restarted. Only a view change helps, because that ends the manifest's QC.
+func (o *Orderer) findLostBatch() time.Duration {
+	const requestRoundCount = 3
+	next := o.view.cuts.held[o.core.Tip().Height+1]
+	if next == nil || !next.isAccepted || next.parsed.isStarted || next.message.Height <= o.core.CertifiedHeight() {
+		return 0
+	}
+	for _, entry := range next.message.Entries {
+		if manifest := o.findNamedManifest(entry); manifest != nil && !manifest.isComplete() {
+			return max(next.arrival.Monotonic+requestRoundCount*o.timing.Delay, o.view.fetcher.servedAt)
+		}
+	}
+	return 0
 }
 
 func (o *Orderer) findNamedManifest(entry wire.Entry) *heldManifest {

@@ -27,6 +27,8 @@ type lane struct {
 	// unacknowledged is the origin's last manifest, until its batches are here.
 	unacknowledged *heldManifest
 	intake         budget
+	// hasForged reports that the leader has found a forgery among the origin's inputs.
+	hasForged bool
 }
 
 type heldManifest struct {
@@ -168,7 +170,9 @@ func (o *Orderer) admitManifest(from certificate.MemberID, manifest *wire.Manife
 	if held := origin.findManifest(entry); held != nil || entry.Sequence <= origin.committedSequence {
 		return held
 	}
-	isAdmitted := o.isNamed(entry) && origin.hasRoom(manifest, 2)
+	// The manifests of later cuts must not take the room of the one that the next block needs.
+	next := o.view.cuts.held[o.getWindowStart()+1]
+	isAdmitted := next != nil && findEntry(next.message, entry.Origin) == entry || o.isNamed(entry) && origin.hasRoom(manifest, 2)
 	if !isAdmitted && from == manifest.Origin && origin.hasRoom(manifest, 1) {
 		isAdmitted = origin.intake.trySpend(o.now, getBatchInterval(origin.getUnsentSize(manifest)), manifestBurst)
 	}
@@ -210,7 +214,7 @@ func (o *Orderer) receiveBatch(from certificate.MemberID, batch *wire.Batch) {
 	}
 	held.message = batch
 	if held.fetch.peerCount > 0 {
-		o.view.fetcher.server, o.view.fetcher.hasServer = from, true
+		o.view.fetcher.server, o.view.fetcher.hasServer, o.view.fetcher.servedAt = from, true, o.now
 	}
 	o.acknowledge(origin)
 }

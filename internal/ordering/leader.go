@@ -46,10 +46,10 @@ func (s *leaderState) getNamedSequence(origin certificate.MemberID) uint64 {
 	return findEntry(s.last, origin).Sequence
 }
 
-// receiveForward neither parses nor verifies. A forgery drops its group from the block, and its sender is then penalized.
+// receiveForward neither parses nor verifies. A forgery drops its group from the block, and closeInlinePath follows.
 // A follower keeps the inputs too, since it may be about to lead.
 func (o *Orderer) receiveForward(from certificate.MemberID, inputs wire.Inputs) {
-	if len(inputs) == 0 {
+	if len(inputs) == 0 || o.view.laneByID[from].hasForged {
 		return
 	}
 	leader := &o.view.leader
@@ -60,6 +60,14 @@ func (o *Orderer) receiveForward(from certificate.MemberID, inputs wire.Inputs) 
 	if group := &leader.inline[index]; group.Inputs.GetSize()+inputs.GetSize() <= wire.MaxInlineSize {
 		group.Inputs = append(group.Inputs, inputs...)
 	}
+}
+
+// closeInlinePath takes no more inline inputs of a forger in this view, since every member would verify them.
+func (o *Orderer) closeInlinePath(origin certificate.MemberID) {
+	if forger := o.view.laneByID[origin]; forger != nil {
+		forger.hasForged = true
+	}
+	o.view.leader.inline = slices.DeleteFunc(o.view.leader.inline, func(group wire.InlineGroup) bool { return group.Origin == origin })
 }
 
 // takeInline gives each origin an equal part of wire.MaxInlineSize, and drops the rest, which the origins then put in batches.

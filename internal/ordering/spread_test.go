@@ -155,3 +155,77 @@ func TestLeaderWithADiscontinuityDefersRedemptions(t *testing.T) {
 	h.runFor(peers.IdleBlockInterval)
 	require.Equal(t, "DefersRedemptions", takeSent[*wire.Cut](h, everyone)[0].DefersRedemptions, true)
 }
+
+func TestLeaderTakesNoMoreInlineInputsOfAForger(t *testing.T) {
+	h := startHarness(t, 0)
+	forged := slices.Clone(h.makeInputs(1)[0])
+	forged[len(forged)-1] ^= 1
+	h.deliver(2, &wire.Forward{Inputs: wire.Inputs{forged}})
+	h.runFor(peers.TickInterval)
+	h.sent = nil
+	for _, origin := range []certificate.MemberID{2, 3} {
+		h.deliver(origin, &wire.Forward{Inputs: h.makeInputs(1)})
+	}
+	h.runFor(peers.TickInterval)
+	inline := takeSent[*wire.Cut](h, everyone)[0].Inline
+	require.Equal(t, "the number of groups, and the first origin", [2]int{len(inline), int(inline[0].Origin)}, [2]int{1, 3})
+}
+
+// The origin has entered the view first.
+func TestNextLeaderKeepsInlineInputsAndOpensItsWindowGradually(t *testing.T) {
+	h := startHarness(t, 1)
+	h.deliver(2, &wire.Forward{Inputs: h.makeInputs(1)})
+	h.voter.Receive(2, h.makeNewView(1))
+	h.advance()
+	require.Equal(t, "the inline groups of the first cut", len(takeSent[*wire.Cut](h, everyone)[0].Inline), 1)
+	cutCount := 1
+	for _, expectedCount := range []int{pipelineDepth, pipelineDepth + 1, pipelineDepth + 2, pipelineDepth + 3, CutWindow, CutWindow} {
+		for range late / 4 / peers.TickInterval {
+			h.deliver(2, &wire.Forward{Inputs: h.makeInputs(1)})
+			h.runFor(peers.TickInterval)
+		}
+		cutCount += len(takeSent[*wire.Cut](h, everyone))
+		require.Equal(t, "the cuts without a commit", cutCount, expectedCount)
+	}
+}
+
+func TestForgedCutOrBatchDisplacesNoGenuineOne(t *testing.T) {
+	h := startFollower(t)
+	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
+	cut := h.makeCut(qc.GetEntry())
+	forged := *cut
+	forged.Entries = nil
+	h.deliver(2, &qc.Manifest)
+	h.deliver(3, &forged, wire.NewBatch(h.view.id, 2, h.makeInputs(2)))
+	h.deliver(2, batch)
+	h.deliver(0, cut)
+	require.Equal(t, "the block's entries", len(h.blocks[2].Entries), 1)
+	require.Equal(t, "only member 3 is penalized", slices.Equal(h.penalized, []certificate.MemberID{3}), true)
+}
+
+// More batches would add to the congestion that may be the cause.
+func TestOriginWithoutAQuorumSendsOneBatch(t *testing.T) {
+	h := startFollower(t)
+	for range 20 {
+		require.NoError(t, h.Submit(h.council.NewRequest(statetest.RequestSpec{Time: h.getTime()})))
+		h.runFor(minBatchInterval)
+	}
+	require.Equal(t, "the broadcast batches", len(takeSent[*wire.Batch](h, everyone)), 1)
+}
+
+// The members that hold every manifest would have a full window, and so would not time the leader.
+func TestManifestsOfLaterCutsLeaveRoomForThatOfTheNext(t *testing.T) {
+	h := startFollower(t)
+	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
+	h.sendCut(qc.GetEntry())
+	for sequence := range byte(2 * maxHeldSize / wire.MaxManifestSize) {
+		manifest := &wire.Manifest{ViewID: h.view.id, Origin: 2, Sequence: uint64(2 + sequence)}
+		for index := range byte(wire.MaxManifestSize / wire.MaxBatchSize) {
+			manifest.Batches = append(manifest.Batches, wire.BatchID{Hash: certificate.Hash{sequence, index}, Size: wire.MaxBatchSize})
+		}
+		h.sendCut(manifest.GetEntry())
+		h.deliver(0, manifest)
+	}
+	h.deliver(3, &qc.Manifest, batch)
+	require.Equal(t, "the next block is built", h.blocks[2] != nil, true)
+}

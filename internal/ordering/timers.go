@@ -199,6 +199,9 @@ func (o *Orderer) Observe(watch pacemaker.Watch) pacemaker.Observation {
 		}
 		addWait(wait, "members cannot vote for the leader's block")
 	}
+	if since := o.findLostBatch(); since != 0 {
+		addWait(watch.Until-max(since, watch.Since, o.view.timers.committedAt), "no peer has a batch that the leader has named")
+	}
 	if since := o.findDeferral(); since != 0 {
 		addWait(o.getOwedTime(max(since, watch.Since), watch.Until), "leader keeps a rejoin or a redemption out of its blocks")
 	}

@@ -171,3 +171,25 @@ func TestRejoinIsDeferredOnlyInAYoungView(t *testing.T) {
 		h.requireLateAfter(late, "leader keeps a rejoin or a redemption out of its blocks")
 	})
 }
+
+func TestNewConnectionToTheLeaderCarriesTheTimedQCs(t *testing.T) {
+	h := startFollower(t)
+	h.spread(2, 1, h.makeInputs(1))
+	h.runFor(2 * delay)
+	h.sent = nil
+	h.ResendToLeader()
+	require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)
+}
+
+// Peers that send other batches may only have used up their budgets for replies.
+func TestBatchThatNoPeerSendsEndsTheView(t *testing.T) {
+	h := startFollower(t)
+	_, lost := h.makeBatch(2, 1, h.makeInputs(1))
+	slow, slowQC := h.makeBatch(3, 1, h.makeInputs(1))
+	h.sendCut(lost.GetEntry(), slowQC.GetEntry())
+	h.deliver(0, lost, slowQC)
+	h.runFor(late + 2*delay)
+	h.requireOnTime()
+	h.deliver(3, slow)
+	h.requireLateAfter(late, "no peer has a batch that the leader has named")
+}

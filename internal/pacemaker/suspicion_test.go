@@ -40,6 +40,16 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 			loseLeader(h)
 			h.observed.HasInputs = true
 		}, 2*peers.HeartbeatInterval + peers.MinDelay},
+		"silent on slow machines": {func(h *harness) {
+			slowQuorum(h, 90*time.Millisecond)
+			loseLeader(h)
+			h.observed.HasInputs = true
+		}, peers.HeartbeatInterval + 100*time.Millisecond + 3*60*time.Millisecond},
+		"no commit with a slow quorum": {func(h *harness) {
+			slowQuorum(h, 90*time.Millisecond)
+			stallCommits(h)
+			h.observed.NextArrivedAt -= clock.MaxSkew
+		}, minLateTimeout + 4*100*time.Millisecond},
 		"disconnected": {func(h *harness) {
 			loseLeader(h)
 			h.observed.HasInputs, h.peers.GetPeer(0).IsConnected = true, false

@@ -125,6 +125,14 @@ func TestBlockedViewHasNoBackoff(t *testing.T) {
 	}
 }
 
+func TestBusyHostsRaiseTheTimeoutButNotItsUsualValue(t *testing.T) {
+	h := startSettled(t)
+	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 190 * time.Millisecond })
+	h.runTick()
+	require.Equal(t, "BaseLate", h.Timeouts().BaseLate, 3*minLateTimeout)
+	require.Equal(t, "UsualLate", h.Timeouts().UsualLate, minLateTimeout)
+}
+
 func TestLeaderSilenceDoublesWithTheBackoff(t *testing.T) {
 	h := startSettled(t)
 	initial := h.Timeouts().LeaderSilence

@@ -166,3 +166,21 @@ func TestRequestWhoseCostChangesInItsBatchIsOrdered(t *testing.T) {
 	s.require(s.runUntil(500*time.Millisecond, func() bool { return s.isOrdered(input.Request()) }), "the request to be ordered")
 	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
 }
+
+// The consensus goroutine must not verify the signatures of a large block.
+func TestForgedBatchesDoNotBlockTheConsensusGoroutine(t *testing.T) {
+	t.Parallel()
+	r := startLivenessRun(t, &Strategy{MemberCount: 7, Byzantine: "last", RequestRate: 30, LinkMegabits: 1000})
+	for _, origin := range r.byzantine {
+		inputs := r.makeRequestInputs(wire.MaxManifestSize, r.clients.colluders[0], r.getTrueTime(), requestShape{})
+		r.adversary.sendInputs(origin, routeBatch, forgeCopies(inputs), r.nodes...)
+	}
+	var longestTurn time.Duration
+	r.runUntil(time.Second, func() bool {
+		longestTurn = max(longestTurn, r.nodes[1].process.cpu.busyUntil-r.now)
+		return false
+	})
+	if limit := 512 * signatureCost; longestTurn > limit || r.result.Coverage[CounterPenalty] == 0 {
+		t.Errorf("the longest turn took %s beside %d penalties, expected at most %s and some", longestTurn, r.result.Coverage[CounterPenalty], limit)
+	}
+}

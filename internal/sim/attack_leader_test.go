@@ -121,24 +121,8 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 					return 0
 				}})
 			}
-			parent, layer := s.checker.getTip(), (*state.Layer)(nil)
-			var votes []certificate.Statement
-			for range 32 {
-				var inputs []*state.Input
-				for range 2 {
-					request := s.createAction(s.clients.engineers[0])
-					request.Context = must(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", 30_000)}))
-					inputs = append(inputs, makeInput(s.signRequest(request, s.clients.engineers[0])))
-				}
-				forged := s.forgeInlineCut(leader, honest[0], 0, parent, layer, inputs...)
-				parent, layer = forged.block, forged.layer
-				s.send(leader, forged.cut, honest[:11]...)
-				votes = append(votes, forged.vote)
-			}
-			s.runFor(300 * time.Millisecond)
-			// Members limit the cost in flight, so the lock is on the longest chain that they allow.
-			votes = filter(votes, s.checker.canAssembleQC)
-			s.require(len(votes) >= 2, fmt.Sprintf("11 honest prepare votes for 2 blocks or more, not %d", len(votes)))
+			votes := s.prepareLargestChain(leader, s.nodes[30])
+			fetchedBytes := s.countBlockBytes(honest[0])
 			lock, reportedView := s.adversary.collectVotes(votes[len(votes)-1]), uint64(0)
 			s.repeat(20*time.Millisecond, func() bool {
 				for ; reportedView < getStatus(honest[0]).View+12; reportedView++ {
@@ -151,8 +135,41 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 			if wait := s.now - startedAt; wait > 1200*time.Millisecond {
 				t.Errorf("certified=%t after %s in view %d, expected a certificate within 1.2s", isCertified, wait.Round(time.Millisecond), getStatus(honest[0]).View)
 			}
+			s.require(*fetchedBytes > 1<<20, fmt.Sprintf("a fetch of over 1 MiB, not %d bytes", *fetchedBytes))
 		})
 	}
+}
+
+// prepareLargestChain has a bare quorum vote for as many blocks of large requests as it allows, and returns those votes.
+// The other honest members get neither the batches nor the cuts. After T the leader ends its view with a conflicting cut.
+func (s scenario) prepareLargestChain(leader, origin *node) []certificate.Statement {
+	s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		request, isRequest := message.(*wire.CutRequest)
+		return isRequest && request.View == 0
+	})
+	var inputs []*state.Input
+	for index := range 72 {
+		sender := s.clients.engineers[index%engineerCount]
+		request := s.createAction(sender)
+		request.Context = must(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", 30_000)}))
+		inputs = append(inputs, makeInput(s.signRequest(request, sender)))
+	}
+	s.adversary.sendInputs(origin, routeSelectiveBatch, inputs)
+	lane := s.adversary.lanes[origin.index]
+	entry, holders := lane.pending.GetEntry(), filter(s.adversary.chooseHolders(lane), (*node).isHonest)
+	s.require(s.runUntil(time.Second, func() bool { return lane.pending == nil }), "a QC for the batches")
+	cut := makeChildCut(0, s.checker.getTip(), s.getTrueTime())
+	for cut.Entries = []wire.Entry{entry}; cut.Height <= s.checker.getTip().Height+32; cut.Height++ {
+		s.send(leader, s.adversary.signCut(leader, cut), holders...)
+	}
+	s.runFor(150 * time.Millisecond)
+	votes := filter(s.adversary.votes, func(vote certificate.Statement) bool {
+		return vote.Kind == certificate.KindPrepare && vote.Height > s.checker.getTip().Height && s.checker.canAssembleQC(vote)
+	})
+	s.require(len(votes) == 12, fmt.Sprintf("11 honest prepare votes for 12 blocks, not %d", len(votes)))
+	cut.Height, cut.Entries = cut.Height-1, nil
+	s.adversary.sendLater(250*time.Millisecond, leader, s.adversary.signCut(leader, cut), holders)
+	return votes
 }
 
 // The restarted member gets no block under this leader, and the other two honest members are no quorum.

@@ -115,6 +115,23 @@ var orderingAttacks = map[string]orderingAttack{
 		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{complaints, withheldVotes, makeBatchFlood("", routeSelectiveBatch, 100)}},
 		counters: []Counter{CounterFetchedBatch},
 	},
+	"origins send large batches to a bare quorum at their full rate": {
+		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{
+			complaints, withheldVotes, {Action: "flood", Mode: int(routeSelectiveBatch), IntervalMs: 50, Count: 60, Size: 3600},
+		}},
+		counters: []Counter{CounterFetchedBatch},
+	},
+	"cuts after a gap name forged batches": {
+		strategy: Strategy{Byzantine: "first", DurationMs: 5000, LightClients: true, Tactics: []Tactic{
+			neverComplaining, makeBatchFlood(variantForged, routeBatch, 1000),
+			{Action: "falsify", Field: "ProcessingDelay", Variant: "maximum"}, {Action: "falsify", Field: "CommittedHeight"},
+		}},
+		start: rewriteCuts(func(_ *livenessRun, cut *wire.Cut) bool {
+			cut.Height += 2
+			return true
+		}),
+		replacesLeader: true,
+	},
 	"answers to fetches are slow": {
 		strategy: Strategy{Byzantine: "successors", Tactics: []Tactic{
 			complaints, withheldVotes, makeBatchFlood("", routeSelectiveBatch, 100), {Action: "delay", Messages: []string{"Batch", "Manifest", "Cut", "Blocks"}, DelayMs: 300},
@@ -165,6 +182,9 @@ func TestOrderingAttacksStayWithinTheBounds(t *testing.T) {
 			r.requireScoresWithinBounds(t, convertToDuration(strategy.DurationMs))
 			if getCount() == 0 || attack.replacesLeader && len(r.tenures) == 1 {
 				t.Errorf("the attack took %d steps under %d leaders, expected some, and a new leader if replacesLeader is set", getCount(), len(r.tenures))
+			}
+			if count := r.result.Coverage[CounterThrottledPeer]; count > 0 {
+				t.Errorf("members stopped reading from an honest peer %d times, expected 0", count)
 			}
 			for _, counter := range attack.counters {
 				if r.result.Coverage[counter] == 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -42,7 +43,8 @@ func TestWithheldVotesDoNotReplaceCorrectLeaders(t *testing.T) {
 // The deciding commit votes arrive at around the moment at which the commit timeout expires.
 func TestTimeoutAtTheDecidingVoteKeepsTheBlock(t *testing.T) {
 	t.Parallel()
-	for delay := 2900 * time.Millisecond; delay <= 3100*time.Millisecond; delay += 4 * time.Millisecond {
+	hasEndedInView := map[uint64]bool{}
+	for delay := clock.MaxSkew - 100*time.Millisecond; delay <= clock.MaxSkew+100*time.Millisecond; delay += 4 * time.Millisecond {
 		s := startScenario(t, 4)
 		releaseAt := s.now + delay
 		s.addRule(rule{getDelay: func(_, _ *node, message wire.Message) time.Duration {
@@ -54,6 +56,10 @@ func TestTimeoutAtTheDecidingVoteKeepsTheBlock(t *testing.T) {
 		s.requireCertificate(s.nodes, delay+650*time.Millisecond)
 		s.runFor(500 * time.Millisecond)
 		s.requireCertificate(s.nodes, 300*time.Millisecond)
+		hasEndedInView[getStatus(s.nodes[0]).View] = true
+	}
+	if !hasEndedInView[0] || !hasEndedInView[1] {
+		t.Errorf("the runs ended in the views %v, expected votes both before and after the timeout", hasEndedInView)
 	}
 }
 

@@ -91,6 +91,12 @@ func (s *simulation) verifyAndCharge(checks []certificate.SignatureCheck) []bool
 	return results
 }
 
+// verifyInputs is the state.Options.Verify of a member.
+func (s *simulation) verifyInputs(checks []certificate.SignatureCheck) []bool {
+	s.verifiedInputCount += len(checks)
+	return s.verifyAndCharge(checks)
+}
+
 // chargeExecution is the state.Options.ObserveExecution of a member. An honest request takes its
 // measured time, and a colluding principal's takes all that its metered cost allows. On a host,
 // which is slower already, only a request with a set does.

@@ -66,6 +66,7 @@ var plantedBugs = []plantedBug{
 	}, []ViolationKind{ViolationVoteAfterLoss}},
 	{"no deduplication", []edit{
 		{"internal/state/execute.go", "e.findOrdered(input.key, input.request.ID.Time()); ok {", "e.findOrdered(input.key, input.request.ID.Time()); ok && false {"},
+		{"internal/state/selection.go", "input.key, idTime); isOrdered {", "input.key, idTime); isOrdered && false {"},
 	}, []ViolationKind{ViolationDuplicateRequest, ViolationInvalidVote}},
 	{"new view that ignores a lock", []edit{
 		{"internal/consensus/newview.go", "if !isLockCovered(viewChange, lock) {", "if false {"},

@@ -71,7 +71,7 @@ func (p *process) open() (err error) {
 	}
 	p.ledger, err = ledger.Open(node.disk, dataPath, s.council, s.genesisEntries, ledger.Options{
 		Store: logstore.Options{Layout: s.layout}, Logger: logger,
-		State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution, ObserveSelection: s.chargeSelection},
+		State: state.Options{Verify: s.verifyInputs, ObserveExecution: p.chargeExecution, ObserveSelection: s.chargeSelection},
 	})
 	if err != nil {
 		return err

@@ -110,6 +110,7 @@ func (r *reader) finishFrame(read delivery) {
 	pause := r.limiter.FinishFrame(r, read.message, len(read.frame))
 	r.readyAt += pause
 	if pause > 0 && read.from.isHonest() {
+		p.sim.count(CounterThrottledPeer)
 		p.sim.tracef("%s stops reading from the honest %s for %s, with %d bytes unread", p.node, read.from, roundDuration(pause), r.unreadSize)
 	}
 	r.readNextFrame()

@@ -75,6 +75,8 @@ const (
 	CounterCensoredMessage  Counter = "censored_message"
 	CounterRewrittenMessage Counter = "rewritten_message"
 	CounterForgedCut        Counter = "forged_cut"
+	// CounterThrottledPeer counts the pauses in reading from an honest member.
+	CounterThrottledPeer Counter = "throttled_peer"
 )
 
 // Coverage counts events.

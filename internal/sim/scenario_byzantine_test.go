@@ -242,7 +242,8 @@ func TestSecondNewViewOfAViewIsIgnored(t *testing.T) {
 		return false
 	}}
 	s.submit(s.createAction(s.clients.engineers[0]), s.nodes...)
-	s.runUntil(5*time.Second, func() bool { return isSecondSent })
-	s.runFor(500 * time.Millisecond)
+	s.require(s.runUntil(time.Second, func() bool { return prepared != nil }), "a prepare vote")
+	s.dropMessages(func(from, _ *node, _ wire.Message) bool { return from.id == 0 && getStatus(from).View == 0 })
+	s.runFor(2 * time.Second)
 	s.require(isSecondSent, "a second new view with another base")
 }

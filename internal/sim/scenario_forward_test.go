@@ -78,6 +78,43 @@ func TestMemberThatDropsItsRelayGetsTheVotesThatItMissed(t *testing.T) {
 	s.require(getStatus(member).Height == s.checker.getTip().Height, "the commit within 3ms")
 }
 
+// The member gets no cut, so it has no vote by which to time its relay.
+func TestMemberWithoutCutsOrItsRelaysQCsCommitsAndDoesNotComplain(t *testing.T) {
+	s := startWithDelay(t, localDelay)
+	member := s.nodes[3]
+	s.require(member.process.route.HasRelay, "a relay")
+	relay, hasComplained := s.findNode(member.process.route.Relay), false
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		heartbeat, isHeartbeat := message.(*wire.Heartbeat)
+		hasComplained = hasComplained || isHeartbeat && heartbeat.TargetView != 0
+		return to == member && from == relay && isMessageOfType[*wire.QC](from, to, message) || to == member && from.id == 0 && isMessageOfType[*wire.Cut](from, to, message)
+	})
+	s.requireLongestWait([]*node{member}, 20*time.Millisecond, time.Second, 250*time.Millisecond)
+	s.require(!member.process.route.UsesRelay(relay.id) && !hasComplained, "another route and no complaint")
+}
+
+// Its link from the leader is slow, not lossy, and more copies there would slow it further.
+func TestPeerThatMakesProgressGetsEachCutAtMostTwice(t *testing.T) {
+	s := startWithDelay(t, localDelay)
+	slow, copyCounts := s.nodes[3], map[uint64]int{}
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+		cut, isCut := message.(*wire.Cut)
+		if isCut && to == slow {
+			copyCounts[cut.Height]++
+		}
+		if to == slow && from.id == 0 {
+			return 40 * time.Millisecond
+		}
+		return 0
+	}})
+	defer s.offerLoad(4*time.Millisecond, s.nodes[:1])()
+	s.runFor(time.Second)
+	s.require(len(copyCounts) > 20, "new cuts")
+	for height, count := range copyCounts {
+		s.require(count <= 2, fmt.Sprintf("at most 2 copies of cut %d, not %d", height, count))
+	}
+}
+
 // Two of seven members send every other 4 MB/s of validly signed inputs that can never be ordered.
 func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 	for _, kind := range []string{"expired_requests", "obsolete_rejoins"} {
@@ -86,9 +123,9 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 			s := startScenario(t, 7, 5, 6)
 			honest := s.nodes[:5]
 			measureWork := func() (signatureCount int) {
-				before := s.verifiedCount
+				before := s.verifiedInputCount
 				s.requireLongestWait(honest, 100*time.Millisecond, 8*time.Second, 200*time.Millisecond)
-				return s.verifiedCount - before
+				return s.verifiedInputCount - before
 			}
 			usualCount := measureWork()
 			for _, byzantine := range s.nodes[5:] {
@@ -106,7 +143,8 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 				})
 			}
 			count := measureWork()
-			s.require(count <= usualCount*5/4, fmt.Sprintf("about the usual %d verified signatures, not %d", usualCount, count))
+			s.require(count <= usualCount*5/4, fmt.Sprintf("about the usual %d verified signatures of inputs, not %d", usualCount, count))
+			s.require(s.result.Coverage[CounterByzantineManifest] > 0, "cuts that name the obsolete inputs")
 		})
 	}
 }

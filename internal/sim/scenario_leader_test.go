@@ -46,19 +46,20 @@ func TestNoViewChangeWithIdleGapsAndBursts(t *testing.T) {
 	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
 }
 
+// A leader that delays its cuts by T or more is replaced. One that is a little faster may stay, within the bound for that.
 func TestSlowLeaderIsReplacedOrWithinItsBound(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
-		s := startScenario(t, 7, 0)
+	for _, delayMs := range []int{150, 200, 220, 235, 250, 500, 2000} {
+		s, delay := startScenario(t, 7, 0), convertToDuration(delayMs)
 		s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
 			if from.isByzantine && isMessageOfType[*wire.Cut](from, to, message) {
 				return delay
 			}
 			return 0
 		}})
-		longest := s.measureLongestWait(s.nodes[1:], 20*time.Millisecond, 2*time.Second)
-		limit := oneLeaderBound
+		longest, limit := s.measureLongestWait(s.nodes[1:], 20*time.Millisecond, 2*time.Second), oneLeaderBound
 		if getStatus(s.nodes[1]).Leader == 0 {
+			s.require(delay < 250*time.Millisecond, "a new leader after a delay of "+delay.String())
 			limit = unreplacedBound
 		}
 		s.require(longest <= limit, fmt.Sprintf("a longest wait of %s for a delay of %s, not %s", limit, delay, longest))

@@ -44,7 +44,7 @@ func TestLeaderLimitsTheCutsInFlight(t *testing.T) {
 	defer s.offerLoad(8*time.Millisecond, s.nodes[:1])()
 	s.runFor(800 * time.Millisecond)
 	cutCount := (*cuts)[len(*cuts)-1].message.Height - height
-	s.require(cutCount >= 4 && cutCount <= 12, fmt.Sprintf("4 to 12 cuts in flight, not %d", cutCount))
+	s.require(cutCount == 8, fmt.Sprintf("8 cuts in flight, not %d", cutCount))
 }
 
 func TestSequentialClientWaitsForNoBatch(t *testing.T) {

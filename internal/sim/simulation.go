@@ -78,6 +78,8 @@ type simulation struct {
 	verified map[verifiedSignature]verifiedMessage
 	// verifiedCount counts signature checks, cached or not.
 	verifiedCount int
+	// verifiedInputCount counts those of inputs.
+	verifiedInputCount int
 	// isFaulty is true during the first phase.
 	isFaulty bool
 	// chargePercent scales the CPU time of the work in progress. It is 0 if that does not count.

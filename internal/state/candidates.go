@@ -9,8 +9,12 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// verificationChunkSize bounds the signatures that one forgery has verified singly.
-const verificationChunkSize = 64
+// One forgery has the signatures of its chunk verified singly. The chunks of a group double
+// from minChunkSize to maxChunkSize, so a forger first supplies about as many valid ones.
+const (
+	minChunkSize = 8
+	maxChunkSize = 64
+)
 
 // Candidates is the parsed inputs of one batch, or those that one member has in a cut. After
 // ParseCandidates it belongs to the goroutine that calls Machine.Select.
@@ -96,11 +100,13 @@ func (m *Machine) Verify(work *Verification) {
 	}
 	directory.authenticateAll(slices.Concat(groups...))
 	for i, group := range groups {
-		for chunk := range slices.Chunk(group, verificationChunkSize) {
+		for size := minChunkSize; len(group) > 0; size = min(2*size, maxChunkSize) {
+			chunk := group[:min(size, len(group))]
 			if !directory.verifyChunk(chunk, work) {
 				work.ForgedGroups = append(work.ForgedGroups, i)
 				break
 			}
+			group = group[len(chunk):]
 		}
 	}
 	for _, input := range work.ChangeSets {
