@@ -19,7 +19,6 @@ type openViolation struct {
 }
 
 var (
-	replacementByLoad      = openViolation{ClassStability, "was replaced"}
 	slowRecovery           = openViolation{ClassStability, "3s later the bound is 250ms"}
 	waitUnderOneLeader     = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
 	waitUnderCorrectLeader = openViolation{ClassCorrectLeader, "the bound for 0 Byzantine leaders"}
@@ -69,7 +68,6 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"overload-of-slow-hosts":       replacementByLoad,
 		"withheld-call-beside-a-flood": waitUnderCorrectLeader,
 		"withheld-call-beside-padding": waitUnderOneLeader,
 		"principal-above-its-share":    waitUnderOneLeader,
@@ -81,12 +79,6 @@ func TestOpenViolations(t *testing.T) {
 	}
 }
 
-// This strategy meets its bounds at its own seed, but not at every other.
-func TestPaddingReplacesNoLeaderAtAnySeed(t *testing.T) {
-	t.Parallel()
-	expectViolation(t, replacementByLoad, must(ParseStrategy(must(os.ReadFile("testdata/strategies/slow-recovery-from-padding.json")))), nil)
-}
-
 // The load of TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader.
 func TestRecoveryFromCostlyFloodsOfTwelvePrincipals(t *testing.T) {
 	t.Parallel()
@@ -96,13 +88,4 @@ func TestRecoveryFromCostlyFloodsOfTwelvePrincipals(t *testing.T) {
 	}, func(r *livenessRun) {
 		stressCase{r.stress, t}.addHonestLoad(300, 12, requestShape{gateCount: 371}, false)
 	})
-}
-
-// TestPrincipalBelowItsShareEarnsTheLeaderNoCredit at 500 requests a second, where the share is 300.
-func TestPrincipalAboveItsShareEarnsTheLeaderNoCredit(t *testing.T) {
-	t.Parallel()
-	expectViolation(t, openViolation{ClassUnreplacedLeader, "the bound is 450ms"}, &Strategy{
-		MemberCount: 7, Byzantine: "first", RequestRate: 100, LinkMegabits: 1000, DurationMs: 17_000,
-		Tactics: []Tactic{{Action: actionCensor, Count: 1, DelayMs: 1}},
-	}, func(r *livenessRun) { r.addIncreasinglyDelayedLoad(500) })
 }

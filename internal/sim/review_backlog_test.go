@@ -190,3 +190,13 @@ func TestReviewReconnectionsDoNotHideAnOvertakenRequest(t *testing.T) {
 		})
 	}
 }
+
+// TestPrincipalBelowItsShareEarnsTheLeaderNoCredit at 500 requests a second.
+func TestPrincipalAboveItsShareEarnsTheLeaderNoCredit(t *testing.T) {
+	t.Parallel()
+	r := startLivenessRun(t, &Strategy{
+		Seed: *stressSeed, MemberCount: 7, Byzantine: "first", RequestRate: 100, LinkMegabits: 1000, Tactics: []Tactic{{Action: actionCensor, Count: 1, DelayMs: 1}},
+	})
+	r.addIncreasinglyDelayedLoad(500)
+	r.requireScoresWithinBounds(t, 17*time.Second)
+}

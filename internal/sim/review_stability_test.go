@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -87,5 +88,15 @@ func TestReviewOverloadBesideAFlood(t *testing.T) {
 				Tactics: []Tactic{complaints, withheldVotes, testCase.flood},
 			}).finishRun(0)
 		})
+	}
+}
+
+// TestKnownStrategiesMeetTheirBounds runs this strategy at its own seed, and this test at the next ones.
+func TestPaddingReplacesNoLeaderAtAnySeed(t *testing.T) {
+	t.Parallel()
+	strategy := must(ParseStrategy(must(os.ReadFile("testdata/strategies/slow-recovery-from-padding.json"))))
+	for range 4 {
+		strategy.Seed++
+		requireWithinBounds(t, strategy)
 	}
 }

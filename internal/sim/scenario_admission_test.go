@@ -51,7 +51,7 @@ func TestFloodingPrincipalIsLimitedAndDelaysNobody(t *testing.T) {
 	s.runFor(500 * time.Millisecond)
 	// These requests are sent once, so shedding one would fail the test.
 	rate := s.measureRate(func() { s.requireLongestWait(s.nodes, 20*time.Millisecond, time.Second, 100*time.Millisecond) })
-	s.require(rate > 2500 && rate <= 7000, fmt.Sprintf("2,500 to 7,000 entries/s of the 10,000 offered, not %.0f", rate))
+	s.require(rate > 2500 && rate < 4200, fmt.Sprintf("up to 4,000 entries/s of the 10,000 offered, not %.0f", rate))
 	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
 }
 

@@ -81,14 +81,10 @@ func TestStabilityUnderOverload(t *testing.T) {
 
 // A refused call leaves the client's window, so new calls reach members that can only refuse them.
 func TestGoodputAtFiveTimesTheCapacity(t *testing.T) {
-	t.Parallel()
-	if *stressMemberCount != 0 {
-		t.Skip("the minimum goodput is that of seven members")
+	c := startStressCase(t, Strategy{RequestRate: 300, DurationMs: 4000, Stress: &Stress{CPUPercent: 500, PeakRates: []int{15_000}}})
+	if err := c.checkOverload(2700); err != nil {
+		t.Error(err)
 	}
-	expectFailureAtSomeSeed(t, "certificates a second", *stressSeed, func(seed uint64) error {
-		strategy := Strategy{RequestRate: 300, DurationMs: 4000, Stress: &Stress{CPUPercent: 500, PeakRates: []int{15_000}}}
-		return newStressCase(t, strategy, seed).checkOverload(2700)
-	})
 }
 
 // Ten members are the fewest with five sites, of which the council can lose one.

@@ -27,25 +27,14 @@ func checkBacklogOfASplit(t *testing.T, seed uint64, memberCount int) error {
 	return nil
 }
 
-func TestBacklogOfASplitReplacesNoLeaderOfThirteenMembers(t *testing.T) {
-	t.Parallel()
-	if err := checkBacklogOfASplit(t, 1, 13); err != nil {
-		t.Error(err)
-	}
-}
-
-// Like expectViolation, this tries seeds until one fails.
 func TestBacklogOfASplitReplacesNoLeaderOnSlowHosts(t *testing.T) {
 	t.Parallel()
-	const maxSeed = 32
-	for _, memberCount := range []int{13, 31} {
-		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
-			t.Parallel()
-			var err error
-			for seed := uint64(1); seed <= maxSeed && err == nil; seed++ {
-				err = checkBacklogOfASplit(t, seed, memberCount)
-			}
-			require.ExpectFailure(t, "were replaced", err)
-		})
+	for memberCount, seedCount := range map[int]uint64{13: 4, 31: 1} {
+		for seed := *stressSeed; seed < *stressSeed+seedCount; seed++ {
+			t.Run(fmt.Sprintf("%d members/seed %d", memberCount, seed), func(t *testing.T) {
+				t.Parallel()
+				require.NoError(t, checkBacklogOfASplit(t, seed, memberCount))
+			})
+		}
 	}
 }
