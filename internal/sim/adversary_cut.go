@@ -164,6 +164,19 @@ func (a *adversary) sendInvalidManifestQC(byzantine *node) {
 	a.sendToSome(byzantine, &qc)
 }
 
+// sendPartialManifest gives some members a manifest with a malformed or a forged input, and perhaps with a batch that does not exist.
+func (a *adversary) sendPartialManifest(byzantine *node) {
+	view := a.ordering.view
+	view.View += choose[uint64](a.sim, 0, 0, 0, 1)
+	batch := wire.NewBatch(view, byzantine.id, wire.Inputs{choose(a.sim, []byte("malformed"), a.makeForgedInput().Bytes())})
+	manifest := &wire.Manifest{ViewID: view, Origin: byzantine.id, Sequence: a.ordering.sequences[byzantine.id] + 1, Batches: []wire.BatchID{batch.GetID()}}
+	if a.sim.drawChance(0.3) {
+		manifest.Batches = append(manifest.Batches, wire.BatchID{Hash: a.sim.drawHash(), Size: wire.MaxBatchSize})
+	}
+	a.sendToSome(byzantine, manifest)
+	a.sendToSome(byzantine, batch)
+}
+
 // sendFetchRequests asks for every cut, and for the latest manifest and batches of one origin.
 func (a *adversary) sendFetchRequests(byzantine *node) {
 	height := a.sim.checker.getTip().Height

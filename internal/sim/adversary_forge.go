@@ -23,7 +23,7 @@ var forgeries = []func(*adversary, *node){
 	(*adversary).sendOldRequest,
 	(*adversary).sendForgedRequest,
 	(*adversary).sendInvalidManifestQC,
-	(*adversary).sendFetchRequests,
+	(*adversary).sendFetchRequests, (*adversary).sendPartialManifest,
 	(*adversary).sendRejoin,
 	(*adversary).replayMessage,
 }

@@ -50,6 +50,7 @@ type observedOrdering struct {
 	view    wire.ViewID
 	batches map[wire.BatchID]*wire.Batch
 	// These hold the highest of each origin.
+	manifests [MaxMemberCount + 1]*wire.Manifest
 	qcs       [MaxMemberCount + 1]*wire.ManifestQC
 	sequences [MaxMemberCount + 1]uint64
 }
@@ -72,8 +73,8 @@ func (o *observedOrdering) observeMessage(from *node, message wire.Message) {
 	}
 	switch message := message.(type) {
 	case *wire.Manifest:
-		if message.Origin == from.id {
-			o.sequences[from.id] = max(o.sequences[from.id], message.Sequence)
+		if message.Origin == from.id && message.Sequence >= o.sequences[from.id] {
+			o.sequences[from.id], o.manifests[from.id] = message.Sequence, message
 		}
 	case *wire.Batch:
 		if message.ViewID == o.view && o.batches != nil {

@@ -2,11 +2,9 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -34,25 +32,22 @@ func makeBatchFlood(variant string, route inputRoute, count int) Tactic {
 
 var orderingAttacks = map[string]orderingAttack{
 	"cut names a manifest that nobody holds": {
-		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining}}, replacesLeader: true,
-		start: rewriteCuts(func(r *livenessRun, cut *wire.Cut) bool {
-			cut.Entries = mergeEntry(cut.Entries, wire.Entry{Origin: r.byzantine[1].id, Sequence: 1 << 62, Hash: certificate.Hash{1}})
-			return true
-		}),
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "alter_cuts", Variant: "unknown_manifest"}}},
+		counters: []Counter{CounterForgedCut}, replacesLeader: true,
+	},
+	"cuts name manifests that a few members hold": {
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{
+			neverComplaining, withheldVotes, {Action: "alter_cuts", Variant: "uncertified_manifests"}, {Action: "forge", Variant: "partial_manifest", To: "last_f_plus_one", IntervalMs: 50},
+		}},
+		counters: []Counter{CounterForgedCut}, replacesLeader: true,
 	},
 	"holders of a named batch restart": {
 		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "withhold", Messages: []string{"Batch", "Manifest"}}}},
 		start:    (*livenessRun).loseNamedBatch, counters: []Counter{CounterByzantineManifest}, replacesLeader: true,
 	},
 	"leader inlines forgeries in place of requests": {
-		strategy: Strategy{Byzantine: "even"},
-		start: rewriteCuts(func(_ *livenessRun, cut *wire.Cut) bool {
-			cut.Inline = slices.Clone(cut.Inline)
-			for i, group := range cut.Inline {
-				cut.Inline[i].Inputs, _ = takeInputs(forgeCopies(parseInputs(group.Inputs)), wire.MaxInlineSize)
-			}
-			return len(cut.Inline) > 0
-		}),
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{{Action: "alter_cuts", Variant: "forged_inline"}}},
+		counters: []Counter{CounterForgedCut, CounterManifest},
 	},
 	"leader censors only inline requests": {
 		strategy: Strategy{Byzantine: "even", RequestRate: 2000, IsLoadSkewed: true, Tactics: []Tactic{censoredInline, withheldAcks}},
@@ -101,11 +96,8 @@ var orderingAttacks = map[string]orderingAttack{
 		counters: []Counter{CounterRewrittenMessage, CounterByzantineManifest},
 	},
 	"cuts are dated at the limit of the skew": {
-		strategy: Strategy{Byzantine: "even", DurationMs: 5000, Tactics: []Tactic{neverComplaining, withheldVotes}},
-		start: rewriteCuts(func(_ *livenessRun, cut *wire.Cut) bool {
-			cut.Time = cut.Time.Add(-2990 * time.Millisecond)
-			return true
-		}),
+		strategy: Strategy{Byzantine: "even", DurationMs: 5000, Tactics: []Tactic{neverComplaining, withheldVotes, {Action: "alter_cuts", Variant: "backdated", DelayMs: 10}}},
+		counters: []Counter{CounterForgedCut},
 	},
 	"forgeries in the name of every honest principal": {
 		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{complaints}},
@@ -125,12 +117,9 @@ var orderingAttacks = map[string]orderingAttack{
 		strategy: Strategy{Byzantine: "first", DurationMs: 5000, LightClients: true, Tactics: []Tactic{
 			neverComplaining, makeBatchFlood(variantForged, routeBatch, 1000),
 			{Action: "falsify", Field: "ProcessingDelay", Variant: "maximum"}, {Action: "falsify", Field: "CommittedHeight"},
+			{Action: "alter_cuts", Variant: "gap", Count: 2},
 		}},
-		start: rewriteCuts(func(_ *livenessRun, cut *wire.Cut) bool {
-			cut.Height += 2
-			return true
-		}),
-		replacesLeader: true,
+		counters: []Counter{CounterForgedCut}, replacesLeader: true,
 	},
 	"answers to fetches are slow": {
 		strategy: Strategy{Byzantine: "successors", Tactics: []Tactic{
@@ -193,35 +182,6 @@ func TestOrderingAttacksStayWithinTheBounds(t *testing.T) {
 			}
 		})
 	}
-}
-
-// rewriteCuts has each Byzantine leader sign what edit makes of its cuts. edit reports whether it has changed one.
-func rewriteCuts(edit func(*livenessRun, *wire.Cut) bool) func(*livenessRun) func() int {
-	return func(r *livenessRun) func() int {
-		count := 0
-		r.adversary.rewrites = slices.Insert(r.adversary.rewrites, 0, func(a *adversary, from *node, message wire.Message, targets []*node) bool {
-			forged := a.rewriteOwnCut(from, message, func(cut *wire.Cut) {
-				if edit(r, cut) {
-					count++
-				}
-			})
-			clear(a.supportedViews)
-			if forged != nil {
-				r.sendRewritten(from, forged, targets)
-			}
-			return forged != nil
-		})
-		return func() int { return count }
-	}
-}
-
-func forgeCopies(inputs []*state.Input) (copies []*state.Input) {
-	for _, input := range inputs {
-		request := *input.Request()
-		request.Signature = certificate.Signature{}
-		copies = append(copies, makeInput(&request))
-	}
-	return copies
 }
 
 // loseNamedBatch restarts each honest holder of a certified batch in turn, and only then shows the leader its QC.

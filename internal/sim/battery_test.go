@@ -33,62 +33,90 @@ func addAttack(placement string, tactics ...Tactic) func(*Strategy) {
 	return func(s *Strategy) { s.Byzantine, s.Tactics = placement, append(s.Tactics, tactics...) }
 }
 
-func useLightClients(s *Strategy) { s.LightClients = true }
-func serveClients(s *Strategy)    { s.ByzantineAPI = apiServe }
-func addColluders(s *Strategy)    { s.Tactics = append(s.Tactics, makeFlood(3000, 0, 3)...) }
+func withholdCalls(s *Strategy) { s.ByzantineAPI = apiWithhold }
+func serveClients(s *Strategy)  { s.ByzantineAPI = apiServe }
+func addColluders(s *Strategy)  { s.Tactics = append(s.Tactics, makeFlood(3000, 0, 3)...) }
 
 var (
 	muteLeaders = addAttack("first", Tactic{Action: "withhold", Messages: []string{"Cut"}, When: whenByzantineLeader})
-	slowLeader  = addAttack("even", Tactic{Action: "delay", Messages: []string{"Cut"}, DelayMs: 100, From: "leader"})
-	slowRelays  = addAttack("odd", Tactic{Action: "delay", Messages: []string{"PrepareQC", "CommitQC", "Bundle"}, DelayMs: 60})
-	memberFlood = addAttack("odd", Tactic{Action: "flood", Variant: variantForged, IntervalMs: 10, Count: 200})
+	// The censored principal is the busiest.
+	censoringLeader  = addAttack("even", Tactic{Action: actionCensor, Count: 1, StartMs: 1000})
+	censoringLeaders = addAttack("first", Tactic{Action: actionCensor, Count: 1})
+	slowLeader       = addAttack("even", Tactic{Action: "delay", Messages: []string{"Cut"}, DelayMs: 100, From: "leader"})
+	slowRelays       = addAttack("odd", Tactic{Action: "delay", Messages: []string{"PrepareQC", "CommitQC", "Bundle"}, DelayMs: 60})
+	memberFlood      = addAttack("odd", Tactic{Action: "flood", Variant: variantForged, IntervalMs: 10, Count: 200})
 )
 
-// batteryStrategies follow the scenarios of the same names on real machines. journal/real-client-in-simulator.md has the results.
+// frozenSiteScenario pauses the leader's site for good.
+const frozenSiteScenario = "leader-site-frozen"
+
+// batteryStrategies follow the scenarios of the same names on real machines. journal/request-path.md has the results.
 var batteryStrategies = map[string]*Strategy{
-	"steps":                       makeBatteryStrategy(4500, setPeakRates(15_000, 18_000, 22_000)),
-	"overload-light":              makeBatteryStrategy(4000, setPeakRates(30_000), useLightClients),
-	"overload-light-free-clients": makeBatteryStrategy(4000, setPeakRates(30_000), useLightClients, setClientCores(0)),
-	"overload-2-cores":            makeBatteryStrategy(4000, setPeakRates(30_000), setClientCores(2)),
-	"overload-light-2-cores":      makeBatteryStrategy(4000, setPeakRates(30_000), useLightClients, setClientCores(2)),
-	"ten-mute":                    makeBatteryStrategy(6000, muteLeaders, serveClients),
-	"ten-mute-light":              makeBatteryStrategy(6000, muteLeaders, serveClients, useLightClients),
-	"ten-mute-light-1-core":       makeBatteryStrategy(6000, muteLeaders, serveClients, useLightClients, setClientCores(1)),
-	"withhold-slow":               makeBatteryStrategy(4000, slowLeader, useLightClients),
-	"withhold-slow-colluders":     makeBatteryStrategy(4000, slowLeader, useLightClients, addColluders),
-	"relays-slow":                 makeBatteryStrategy(4000, slowRelays, serveClients),
-	"relays-flood":                makeBatteryStrategy(4000, memberFlood, serveClients),
-	"relays":                      makeBatteryStrategy(4000, slowRelays, memberFlood, serveClients),
-	"relays-colluders":            makeBatteryStrategy(4000, slowRelays, memberFlood, serveClients, addColluders),
+	"steady":                  makeBatteryStrategy(2000),
+	"steps":                   makeBatteryStrategy(4500, setPeakRates(15_000, 18_000, 22_000)),
+	"overload":                makeBatteryStrategy(4000, setPeakRates(30_000)),
+	"overload-2-cores":        makeBatteryStrategy(4000, setPeakRates(30_000), setClientCores(2)),
+	frozenSiteScenario:        makeBatteryStrategy(2500),
+	"censor":                  makeBatteryStrategy(4000, censoringLeader, serveClients),
+	"censor-colluders":        makeBatteryStrategy(4000, censoringLeader, serveClients, addColluders),
+	"ten-censors":             makeBatteryStrategy(6000, censoringLeaders, serveClients),
+	"ten-mute":                makeBatteryStrategy(6000, muteLeaders, serveClients),
+	"withhold-slow":           makeBatteryStrategy(4000, slowLeader, withholdCalls),
+	"withhold-slow-colluders": makeBatteryStrategy(4000, slowLeader, withholdCalls, addColluders),
+	"relays-slow":             makeBatteryStrategy(4000, slowRelays, serveClients),
+	"relays-flood":            makeBatteryStrategy(4000, memberFlood, serveClients),
+	"relays":                  makeBatteryStrategy(4000, slowRelays, memberFlood, serveClients),
+	"relays-colluders":        makeBatteryStrategy(4000, slowRelays, memberFlood, serveClients, addColluders),
 }
 
-// BenchmarkBattery reports simulated figures, and prints the counters of each half second and the stages of the slowest calls.
+// BenchmarkBattery runs each scenario with gateways and with light clients. It reports
+// simulated figures, and prints the counters of each half second and the stages of the slowest calls.
 func BenchmarkBattery(b *testing.B) {
 	for _, name := range listKeys(batteryStrategies) {
-		b.Run(name, func(b *testing.B) {
-			strategy := batteryStrategies[name].clone()
-			strategy.Seed, strategy.MemberCount = *stressSeed, cmp.Or(*stressMemberCount, strategy.MemberCount)
-			r := newLivenessRun(strategy, Trace{})
-			if *isStressTraced {
-				r.config.Trace = os.Stdout
-			}
-			r.startCouncil()
-			r.startAttack()
-			printCounters(r)
-			calls := filter(r.load.calls, func(sent *call) bool { return sent.sentAt >= r.startedAt && sent.sentAt < r.stress.loadEndsAt })
-			slices.SortStableFunc(calls, func(a, b *call) int { return cmp.Compare(r.measureWait(a), r.measureWait(b)) })
-			for _, percentile := range []int{50, 90, 99, 100} {
-				sent := calls[(len(calls)-1)*percentile/100]
-				fmt.Printf("p%d, sent by %s at %s: %s\n", percentile, sent.input.Principal(), roundDuration(sent.sentAt-r.startedAt), sent.describeStages())
-			}
-			answeredCount := len(filter(r.load.calls, func(sent *call) bool { return sent.answeredAt >= r.startedAt && sent.answeredAt < r.stress.loadEndsAt }))
-			b.ReportMetric(float64(answeredCount)/convertToDuration(strategy.DurationMs).Seconds(), "certificates/s")
-			b.ReportMetric(100*float64(len(filter(calls, func(sent *call) bool { return sent.answeredAt == 0 })))/float64(len(calls)), "%failed")
-			b.ReportMetric(float64(r.load.submissionCount)/float64(len(r.load.calls)), "submissions/call")
-			b.ReportMetric(float64(r.status.View), "view-changes")
-			b.ReportMetric(0, "ns/op")
-		})
+		for _, clients := range []string{"gateways", "light"} {
+			b.Run(name+"/"+clients, func(b *testing.B) {
+				strategy := batteryStrategies[name].clone()
+				strategy.Seed, strategy.MemberCount, strategy.LightClients = *stressSeed, cmp.Or(*stressMemberCount, strategy.MemberCount), clients == "light"
+				r := newLivenessRun(strategy, Trace{})
+				if *isStressTraced {
+					r.config.Trace = os.Stdout
+				}
+				r.startCouncil()
+				r.startAttack()
+				if name == frozenSiteScenario {
+					r.scheduleAfter(time.Second, r.freezeLeadersSite)
+				}
+				printCounters(r)
+				reportCalls(b, r)
+			})
+		}
 	}
+}
+
+func (r *livenessRun) freezeLeadersSite() {
+	for _, member := range r.nodes {
+		if member.site == r.getLeader().site {
+			member.process.pauseFor(time.Hour)
+		} else {
+			r.reference = member
+		}
+	}
+}
+
+func reportCalls(b *testing.B, r *livenessRun) {
+	calls := filter(r.load.calls, func(sent *call) bool { return sent.sentAt >= r.startedAt && sent.sentAt < r.stress.loadEndsAt })
+	slices.SortStableFunc(calls, func(a, b *call) int { return cmp.Compare(r.measureWait(a), r.measureWait(b)) })
+	for _, percentile := range []int{50, 90, 99, 100} {
+		sent := calls[(len(calls)-1)*percentile/100]
+		fmt.Printf("p%d, sent by %s at %s: %s\n", percentile, sent.input.Principal(), roundDuration(sent.sentAt-r.startedAt), sent.describeStages())
+		b.ReportMetric(float64(min(r.measureWait(sent), r.stress.getCallTimeout()).Milliseconds()), fmt.Sprintf("p%d-ms", percentile))
+	}
+	answeredCount := len(filter(r.load.calls, func(sent *call) bool { return sent.answeredAt >= r.startedAt && sent.answeredAt < r.stress.loadEndsAt }))
+	b.ReportMetric(float64(answeredCount)/convertToDuration(r.strategy.DurationMs).Seconds(), "certificates/s")
+	b.ReportMetric(100*float64(len(filter(calls, func(sent *call) bool { return sent.answeredAt == 0 })))/float64(len(calls)), "%failed")
+	b.ReportMetric(float64(r.load.submissionCount)/float64(len(r.load.calls)), "submissions/call")
+	b.ReportMetric(float64(r.status.View), "view-changes")
+	b.ReportMetric(0, "ns/op")
 }
 
 // printCounters runs until every call of the load has ended. The counters are for one interval, and a host's backlog is the wait for a core.

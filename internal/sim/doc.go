@@ -84,6 +84,7 @@
 //   - falsify: changes a field of heartbeats.
 //   - complain: complains without cause, or with the variant never not at all.
 //   - split, forge: equivocates or forges as in a safety run, by variant.
+//   - alter_cuts: changes the height, the time, the flags, the entries or the inline inputs of each cut, by variant.
 //   - report_lock: sends view changes for the next count views, with the highest lock or none.
 //   - seal: rejoins without need.
 //   - disconnect: closes connections.

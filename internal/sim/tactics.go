@@ -43,6 +43,7 @@ var actions = map[string]action{
 	actionCensor:     {weight: 6, fields: []string{"To", "DelayMs", "Count", "Mode"}},
 	actionDisconnect: {weight: 1, fields: []string{"To"}},
 	"split":          {weight: 4, variants: listKeys(splits), fields: []string{"To"}, altersSignatures: true, intercept: (*livenessRun).splitMessage},
+	"alter_cuts":     {weight: 5, variants: listKeys(cutAlterations), fields: []string{"DelayMs", "Count"}, intercept: (*livenessRun).alterCut},
 	"report_lock": {
 		weight: 2, variants: []string{"none"}, fields: []string{"IntervalMs", "Count"},
 		intercept: (*livenessRun).withholdViewChange, repeat: (*livenessRun).reportLocks,

@@ -123,6 +123,7 @@ var namedForgeries = map[string]func(*adversary, *node){
 	"invalid_vote": (*adversary).sendInvalidVote, "distant_statement": (*adversary).sendDistantStatement,
 	"false_evidence": (*adversary).sendFalseEvidence, "old_message": (*adversary).replayMessage,
 	"invalid_manifest_qc": (*adversary).sendInvalidManifestQC, "fetch_requests": (*adversary).sendFetchRequests,
+	"partial_manifest": (*adversary).sendPartialManifest,
 	"qc_request": func(a *adversary, byzantine *node) {
 		a.sendToSome(byzantine, &wire.QCRequest{Epoch: 1 + a.sim.random.Uint64N(a.sim.checker.getTip().ChildEpoch())})
 	},
