@@ -108,7 +108,6 @@ func TestCouncilSurvivesEachFault(t *testing.T) {
 		"bit_flip":             {`"kind": "bit_flip", "target": [1], "end_s": 1.2`, expectation{}},
 		"clock_skew":           {`"kind": "clock_skew", "target": "leader"`, expectation{}},
 		"slow_fsync":           {`"kind": "slow_fsync", "target": [3]`, expectation{}},
-		"stalled WAL":          {`"kind": "stalled_fsync", "target": "leader", "directory": "wal"`, expectation{viewChangeCount: 1}},
 		"stalled log stores":   {`"kind": "stalled_fsync", "target": "all", "directory": "log"`, expectation{}},
 		"mute_leader":          {`"kind": "mute_leader", "target": "leader"`, expectation{viewChangeCount: 1}},
 		"slow_leader":          {`"kind": "slow_leader", "target": "leader", "delay_ms": 30000`, expectation{viewChangeCount: 1}},
@@ -134,6 +133,19 @@ func TestCouncilSurvivesEachFault(t *testing.T) {
 				t.Errorf("counts are %+v, expected at least %+v", actual, minimum)
 			}
 		})
+	}
+}
+
+// A cut needs no fsync, so the other three members decide while the leader's WAL stalls for good. That they
+// decide nothing in the second in which one of their own WALs stalls shows that the leader does not vote.
+func TestCouncilDecidesWithoutTheLeadersWAL(t *testing.T) {
+	t.Parallel()
+	summary := labtest.RunWithoutViolation(t, newOptions(t, `
+		{"start_s": 0.5, "kind": "stalled_fsync", "target": "leader", "directory": "wal"},
+		{"start_s": 1, "end_s": 2, "kind": "stalled_fsync", "target": [3], "directory": "wal"}`))
+	requireAllCertified(t, summary)
+	if summary.Max < 500 {
+		t.Errorf("the longest wait is %v ms, expected at least 500 ms while two of four WALs stall", summary.Max)
 	}
 }
 

@@ -81,7 +81,7 @@ var crashScenarios = []Scenario{
 	newFaultScenario("site-cut-off", "North is cut off with its clients for 60 s", 70, otherSitesServed).withTimeout(10),
 	newFaultScenario("split-20-11", "No side of a partition has a quorum", 20, allCertified),
 	newFaultScenario("power-loss", "All members lose their unsynced writes", 15, allCertified),
-	newFaultScenario("every-fault", "Each kind of fault in turn, for 2 s", 96, allCertified),
+	newFaultScenario("every-fault", "Each kind of fault in turn, for 2 s", 99, allCertified),
 	newFaultScenario("bad-disks", "Ten disks are wiped, stale or corrupt", 15, allCertified),
 }
 
