@@ -24,10 +24,11 @@ const (
 	pathAttribute   = "path"
 	frozenAttribute = "frozen"
 
-	timeAttribute          = "time"
-	breakGlassAttribute    = "break_glass"
-	resourceCountAttribute = "resource_count"
-	requesterAttribute     = "requester"
+	timeAttribute           = "time"
+	breakGlassAttribute     = "break_glass"
+	resourceCountAttribute  = "resource_count"
+	requesterAttribute      = "requester"
+	approvedActionAttribute = "approved_action"
 )
 
 // currentUID is the entity that describes the request.
@@ -97,6 +98,8 @@ type Request struct {
 }
 
 func (r *Request) isReview() bool { return r.Requester != nil && r.Action == ActionReview }
+
+func (r *Request) countResources() int64 { return int64(max(1, r.FleetSize)) }
 
 // findResource returns the nearest registration in the resource's lineage.
 func (r *Request) findResource() *Resource {
@@ -174,7 +177,7 @@ func (e *entities) buildResource(uid types.EntityUID) types.Entity {
 		entity.Parents = listAncestors(uid, resourceSeparator)
 	}
 	resource := request.findResource()
-	isFrozen := request.Environment != nil && request.Environment.IsFrozen(request.Resource, request.Time)
+	isFrozen := e.isResourceFrozen()
 	if !isFrozen && !e.resourcePath {
 		entity.Attributes = resource.getAttributes().record
 		return entity
@@ -185,23 +188,33 @@ func (e *entities) buildResource(uid types.EntityUID) types.Entity {
 	return entity
 }
 
+func (e *entities) isResourceFrozen() bool {
+	request := &e.request
+	return request.Environment != nil && request.Environment.IsFrozen(request.Resource, request.Time)
+}
+
+// isBreakGlass returns the request's break_glass attribute.
+func (e *entities) isBreakGlass() bool {
+	if approved := e.request.Approved; approved != nil && e.inheritsBreakGlass {
+		return approved.BreakGlass
+	}
+	return e.request.BreakGlass
+}
+
 func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	attributes := types.RecordMap{
 		timeAttribute:       types.NewDatetime(e.request.Time.Time()),
-		breakGlassAttribute: types.Boolean(e.request.BreakGlass),
+		breakGlassAttribute: types.Boolean(e.isBreakGlass()),
 	}
 	if e.hasResourceCount {
-		attributes[resourceCountAttribute] = types.Long(max(1, e.request.FleetSize))
+		attributes[resourceCountAttribute] = types.Long(e.request.countResources())
 	}
 	if e.hasKeyAttributes && e.readsKey {
 		e.request.Key.addAttributes(attributes)
 	}
 	if approved := e.request.Approved; approved != nil {
-		attributes["approved_action"] = types.String(approved.Action)
+		attributes[approvedActionAttribute] = types.String(approved.Action)
 		attributes[requesterAttribute] = newUID(principalType, approved.Principal)
-		if e.inheritsBreakGlass {
-			attributes[breakGlassAttribute] = types.Boolean(approved.BreakGlass)
-		}
 	}
 	if e.request.isReview() {
 		attributes["justification"] = types.String(e.request.Approved.Justification)

@@ -65,8 +65,11 @@ func mergeRequirements(merged, added []certificate.Requirement) []certificate.Re
 type evaluation struct {
 	entities
 	typeChecks
+	scalarInputs
 	candidates []*rule // the rules whose scope matches
-	context    types.RecordMap
+	// trueConditions is for decideByPredicates.
+	trueConditions []cedar.DiagnosticReason
+	context        types.RecordMap
 	// contextShapes is for EstimateWork.
 	contextShapes map[types.String]shape
 	// allConditions is bound once, because a method value allocates.
@@ -86,6 +89,7 @@ func startEvaluation(request Request) *evaluation {
 }
 
 func (e *evaluation) release() {
+	e.scalarInputs.reset()
 	clear(e.context)
 	clear(e.contextShapes)
 	e.entities, e.typeChecks, e.candidates = entities{}, typeChecks{}, e.candidates[:0]
@@ -254,7 +258,10 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 func (s *Set) computeResult(e *evaluation) (result Result) {
 	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
 	e.guards, e.hasKeyAttributes = s.typeGuards, s.rulesVersion >= certificate.Rules5
-	diagnostic := e.evaluateConditions()
+	diagnostic, isDecided := e.decideByPredicates()
+	if !isDecided {
+		diagnostic = e.evaluateConditions()
+	}
 	for _, failure := range diagnostic.Errors {
 		result.addError(string(failure.PolicyID), e.explainError(failure.Message))
 	}

@@ -6,7 +6,8 @@
 // as reviewers and quotas. docs/policy.md is the guide.
 //
 // The package matches scopes itself, through an index by action, and runs
-// Cedar only on the conditions of the policies that remain.
+// Cedar only on the conditions of the policies that remain, unless their
+// compiled predicates decide them all.
 package policy
 
 import (
@@ -82,10 +83,12 @@ type rule struct {
 
 	// conditions is the policy as an unscoped permit, or nil if it has none.
 	conditions *cedar.Policy
-	bodies     []ast.ConditionType
-	plan       plan
-	plainWork  time.Duration
-	cedarID    cedar.PolicyID
+	// predicate is nil unless the conditions have only the expressions that predicate.go supports.
+	predicate predicate
+	bodies    []ast.ConditionType
+	plan      plan
+	plainWork time.Duration
+	cedarID   cedar.PolicyID
 	// contextEqualities are, from Rules5, the tests for equality that have a context value.
 	contextEqualities []*contextEquality
 	// keyReads are, from Rules5, the keys that the conditions may read from the context. See context_keys.go.
@@ -224,6 +227,7 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 	if len(policy.Conditions) > 0 {
 		compiled.bodies = policy.Conditions
 		compiled.plan = planConditions(policy.Conditions)
+		compiled.predicate = compileConditions(policy.Conditions)
 		inspectConditions(policy, compiled.recordUsage)
 		inspectConditions(policy, compiled.resourceUsage.record)
 		slices.Sort(compiled.contextFields)

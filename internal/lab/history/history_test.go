@@ -17,7 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-func generateCouncil(t *testing.T, memberCount int, options Options) string {
+func generateCouncil(t testing.TB, memberCount int, options Options) string {
 	changes, err := workload.GetPopulation().ListChanges()
 	require.NoError(t, err)
 	directory := t.TempDir()
