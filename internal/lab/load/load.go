@@ -182,8 +182,13 @@ func (r *Recorder) fetchResponse(task *task, timeout time.Duration) (*record.Rec
 		defer sender.Close()
 		err = sender.CheckClock(ctx) // as client.Submit does
 	}
+	// As in client.Submit, only a repeated ID needs a quorum to confirm that its pending entry has no decision.
+	submit := sender.SubmitNew
+	if task.class == record.Retry || task.RepeatCount > 0 {
+		submit = sender.SubmitSigned
+	}
 	if err == nil {
-		response, err = sender.SubmitSigned(ctx, request)
+		response, err = submit(ctx, request)
 	}
 	return r.addResponse(task, sender.Council(), response, err), response
 }
