@@ -2,7 +2,7 @@
 
 A model that tested durability found it. With the link between members 0 and 1 of 4 broken, `put-members` and `review` accepted the replacement of member 3. Nothing was certified until the link was repaired.
 
-**Cause.** `CheckMembershipChange` counted ready members. Two were ready only because they reached the machine that left.
+**Cause.** `CheckStayingMembers` counted ready members. Two were ready only because they reached the machine that left.
 
 **Fix.** Among the voters that stay, there must be a set in which each member and its peers are a quorum. `client.CountConnectedMembers` finds it
 by repeatedly removing the member with the fewest links. A link counts if both ends list it in their round trips, which members report since the second release.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/supervisor"
 )
 
 // approvedPrefix starts the environment variables that hold an approval.
@@ -100,14 +101,14 @@ denied, 4 unknown (the approval may be used up).`,
 }
 
 func (f *execFlags) runCommand(s *session, arguments []string) error {
-	restoreIgnoredInterrupt()
+	supervisor.RestoreIgnoredInterrupt()
 	expected, err := f.expected.parse()
 	if err != nil {
 		return err
 	}
 	files := expected.files
 	// A command that cannot start must not use up the approval.
-	if err := checkExecutable(arguments[1], 0); err != nil {
+	if err := supervisor.CheckCommand(arguments[1]); err != nil {
 		return err
 	}
 	presented, err := readCertificateArgument(s.command.Context(), arguments[0])
@@ -115,7 +116,7 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 		return err
 	}
 	// From here on, every signal must let this process remove its copies and report what became of the approval.
-	signalCtx, stop := signal.NotifyContext(s.command.Context(), listHandledSignals()...)
+	signalCtx, stop := signal.NotifyContext(s.command.Context(), supervisor.ListHandledSignals()...)
 	defer stop()
 	context.AfterFunc(signalCtx, stop)
 	s.command.SetContext(signalCtx)
@@ -161,7 +162,7 @@ func runApproved(command *cobra.Command, approval *enforce.Approval, files []*ex
 	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.Env = buildApprovedEnvironment(os.Environ(), approval, files)
-	err := runForwardingSignals(command.Context(), child, child.Start)
+	err := supervisor.Run(command.Context(), child)
 	if child.ProcessState == nil {
 		return fmt.Errorf("the approval was redeemed at index %d, but %s failed: %w", approval.RedemptionIndex, commandLine[0], err)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -269,12 +269,14 @@ version stops until it is upgraded.`,
 	})
 }
 
+const readinessPollInterval = 250 * time.Millisecond
+
 // waitForReadiness waits up to --timeout until a quorum is ready for version. A member
 // logs its readiness only about a second after its start, or after the last switch.
 func (s *session) waitForReadiness(version certificate.RulesVersion) {
 	for deadline := time.Now().Add(s.flags.timeout); time.Now().Before(deadline); {
 		statuses, err := s.fetchStatuses()
-		if err != nil || !doctor.IsReadinessMissing(s.client.Council().Membership(), statuses, version) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
+		if err != nil || !doctor.IsReadinessMissing(s.client.Council().Membership(), statuses, version) || wait.Sleep(s.command.Context(), readinessPollInterval) != nil {
 			return
 		}
 	}

@@ -1,27 +1,16 @@
 package cli
 
 import (
-	"cmp"
-	"context"
-	"crypto/tls"
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/auth"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/governance"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/resolver"
-	"github.com/bulwark-council/bulwark/internal/wait"
 )
-
-const membershipCheckInterval = 250 * time.Millisecond
 
 func newPutMembersCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -125,60 +114,8 @@ func (f *membershipGuardFlags) checkChange(s *session, next *certificate.Members
 	if f.isForced {
 		return nil
 	}
-	return s.checkMembershipChange(next, f.replacedIDs)
-}
-
-// checkMembershipChange refuses a membership that could halt the council or lose its log if it took effect
-// now. It repeats a failed check for a few seconds, in which a running member loads a key from `member rotate`.
-func (s *session) checkMembershipChange(next *certificate.Membership, replacedIDs []int) error {
-	deadline := time.Now().Add(min(s.flags.timeout, defaultTimeout))
-	for {
-		statuses, err := s.fetchStatuses()
-		if err != nil {
-			return err
-		}
-		council := s.client.Council()
-		current := council.Membership()
-		if current.Hash() == next.Hash() {
-			return nil
-		} else if current.Sequence() >= next.Sequence() {
-			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
-		}
-		s.probeUnlistedKeys(next, statuses)
-		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), doctor.CheckConvictedMachines(current, next, statuses, replacedIDs))
-		err = cmp.Or(permanentErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses))
-		if err == nil {
-			return nil
-		}
-		if permanentErr != nil || time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
-			return fmt.Errorf("%w (--force overrides this check)", err)
-		}
-	}
-}
-
-// probeUnlistedKeys completes the statuses of members of earlier releases, which list no keys. A member loads
-// its two keys together, so a handshake under the transport key that next proposes shows that it has both.
-func (s *session) probeUnlistedKeys(next *certificate.Membership, statuses []client.MemberStatus) {
-	ctx, cancel := context.WithTimeout(s.command.Context(), statusTimeout)
-	defer cancel()
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	for i, status := range statuses {
-		proposed, found := next.Find(status.Member.ID)
-		if !found || status.Err != nil || len(status.PublicKeys) > 0 || proposed.TransportKey == status.Member.TransportKey {
-			continue
-		}
-		probes.Go(func() {
-			conn, err := resolver.DialTCP(ctx, status.Member.APIAddress)
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			if tls.Client(conn, auth.NewClientConfig(proposed.TransportKey)).HandshakeContext(ctx) == nil {
-				statuses[i].PublicKeys = []certificate.PublicKey{proposed.SigningKey, proposed.TransportKey}
-			}
-		})
-	}
+	guard := governance.MembershipGuard{Client: s.client, FetchStatuses: s.fetchStatuses, RetryTimeout: min(s.flags.timeout, defaultTimeout), ReplacedIDs: f.replacedIDs}
+	return guard.CheckChange(s.command.Context(), next)
 }
 
 // findProposedMembership returns the membership that changes would install, or nil.

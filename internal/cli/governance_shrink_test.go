@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/governance"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -16,7 +16,7 @@ func TestRemovalKeepsMoreThanFMembersOfEveryQuorum(t *testing.T) {
 		statuses := newLinkedStatuses(current, nil)
 		for stayingCount := 4; stayingCount < memberCount; stayingCount++ {
 			next := require.Value(certificate.NewMembership(current.Sequence()+1, slices.Clone(current.Members()[:stayingCount])))
-			if err := doctor.CheckMembershipChange(current, next, statuses); (err != nil) != (stayingCount < minStayingCount) {
+			if err := governance.CheckStayingMembers(current, next, statuses); (err != nil) != (stayingCount < minStayingCount) {
 				t.Errorf("from %d members to %d: error %v, expected one only below %d", memberCount, stayingCount, err, minStayingCount)
 			}
 		}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 	"github.com/bulwark-council/bulwark/internal/describe"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 

@@ -9,7 +9,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/doctor"
+	"github.com/bulwark-council/bulwark/internal/governance"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -55,7 +56,7 @@ func TestBrokenLinksLimitFaultMarginAndReplacement(t *testing.T) {
 			members := slices.Clone(current.Members())
 			members[replacedID].PeerAddress = "replacement:7100"
 			next := require.Value(certificate.NewMembership(current.Sequence()+1, members))
-			if err := doctor.CheckMembershipChange(current, next, statuses); (err != nil) != test.isRefused {
+			if err := governance.CheckStayingMembers(current, next, statuses); (err != nil) != test.isRefused {
 				t.Errorf("error %v, expected a refusal: %t", err, test.isRefused)
 			}
 			summary := newStatusReport(council, statuses).describeQuorum()

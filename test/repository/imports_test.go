@@ -54,12 +54,12 @@ const (
 	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
 	provisionPackages = clientPackages + statePackages + signerPackages + storagePackages + "internal/provision/... internal/member/memberdir examples/policy "
-	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/enrollment internal/cli/... "
+	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/enrollment internal/doctor internal/governance internal/notify internal/supervisor internal/cli/... "
 )
 
 // layers lists every package of the product, lowest first.
 var layers = []layer{
-	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/resolver internal/transport/nonblock", ""},
+	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/resolver internal/supervisor internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
 	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"internal/trustroot", formatPackages + "internal/auth internal/wait proto/..."},
@@ -83,6 +83,8 @@ var layers = []layer{
 	{"internal/member", memberPackages},
 	{"internal/changeset internal/audit", auditPackages},
 	{"examples/policy internal/provision/...", provisionPackages},
+	{"internal/doctor internal/governance", provisionPackages + "internal/doctor internal/consensus/clock"},
+	{"internal/notify", auditPackages + "internal/audit"},
 	{"internal/console", clientPackages + "internal/changeset internal/enrollment internal/policy"},
 	{"internal/cli/... cmd/bulwark", toolPackages},
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 )
 

@@ -64,7 +64,7 @@ func ListSiteNames(ranking []LeaderSite) (names []string) {
 func FindLeaderOrder(membership *certificate.Membership, statuses []client.MemberStatus) []string {
 	for _, candidate := range statuses {
 		hasOrder := func(status client.MemberStatus) bool { return slices.Equal(status.LeaderOrder, candidate.LeaderOrder) }
-		if len(candidate.LeaderOrder) > 0 && isReportedByHonestMember(membership, statuses, hasOrder) {
+		if len(candidate.LeaderOrder) > 0 && IsReportedByHonestMember(membership, statuses, hasOrder) {
 			return candidate.LeaderOrder
 		}
 	}

@@ -1,4 +1,4 @@
-package cli
+package supervisor
 
 import (
 	"context"
@@ -16,26 +16,30 @@ const forwardDelay = 100 * time.Millisecond
 // forwardedSignals would otherwise end this process while its child runs.
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM}
 
-// wasInterruptIgnored is the disposition that this process inherited, before Run installed a handler.
+// wasInterruptIgnored is the disposition that this process inherited, before it installed a handler.
 var wasInterruptIgnored = signal.Ignored(os.Interrupt)
 
-// restoreIgnoredInterrupt lets a child inherit an ignored SIGINT, as in a background job of a script.
-func restoreIgnoredInterrupt() {
+// RestoreIgnoredInterrupt lets a child inherit an ignored SIGINT, as in a background job of a script.
+func RestoreIgnoredInterrupt() {
 	if wasInterruptIgnored {
 		signal.Ignore(os.Interrupt)
 	}
 }
 
-// listHandledSignals omits the ignored forwardedSignals. Under nohup, the child must ignore SIGHUP too.
-func listHandledSignals() []os.Signal {
+// ListHandledSignals omits the ignored forwardedSignals. Under nohup, the child must ignore SIGHUP too.
+func ListHandledSignals() []os.Signal {
 	return slices.DeleteFunc(slices.Clone(forwardedSignals), signal.Ignored)
 }
 
-// runForwardingSignals runs child unless ctx has ended. The child gets each signal once,
+// Run runs child unless ctx has ended. The child gets each signal once,
 // and decides how to stop safely in the middle of an action.
+func Run(ctx context.Context, child *exec.Cmd) error {
+	return runForwardingSignals(ctx, child, child.Start)
+}
+
 func runForwardingSignals(ctx context.Context, child *exec.Cmd, startChild func() error) error {
 	signals := make(chan os.Signal, len(forwardedSignals))
-	signal.Notify(signals, listHandledSignals()...)
+	signal.Notify(signals, ListHandledSignals()...)
 	defer signal.Stop(signals)
 	monitor := startGroupMonitor()
 	defer monitor.stopShell()

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package cli
+package supervisor
 
 // findFormatHandler cannot list the binary formats of this system.
 func findFormatHandler(string, []byte) handlerMatch { return handlerUnknown }

@@ -40,7 +40,7 @@ func IsReadinessMissing(membership *certificate.Membership, statuses []client.Me
 // listUnreadyMembers returns the members whose readiness for the version after rules at most f members report.
 func listUnreadyMembers(membership *certificate.Membership, statuses []client.MemberStatus, rules certificate.RulesVersion) (unready []int) {
 	for _, member := range membership.Members() {
-		if !isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
+		if !IsReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
 			return status.Rules == rules && slices.Contains(status.Ready, member.ID)
 		}) {
 			unready = append(unready, int(member.ID))
@@ -49,7 +49,8 @@ func listUnreadyMembers(membership *certificate.Membership, statuses []client.Me
 	return unready
 }
 
-func isReportedByHonestMember(membership *certificate.Membership, statuses []client.MemberStatus, isReported func(client.MemberStatus) bool) bool {
+// IsReportedByHonestMember reports whether isReported holds for more than f of statuses.
+func IsReportedByHonestMember(membership *certificate.Membership, statuses []client.MemberStatus, isReported func(client.MemberStatus) bool) bool {
 	reportCount := 0
 	for _, status := range statuses {
 		if isReported(status) {

@@ -34,13 +34,13 @@ func FindVerification(council *certificate.Council, statuses []client.MemberStat
 	membership := council.Membership()
 	v := Verification{sequence: membership.Sequence(), VerifiedSequence: membership.Sequence(), AwaitedIDs: []int{}}
 	v.rules, _ = DescribeRules(membership, statuses)
-	for v.VerifiedSequence > 0 && !isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
+	for v.VerifiedSequence > 0 && !IsReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
 		return status.VerifiedSequence >= v.VerifiedSequence
 	}) {
 		v.VerifiedSequence--
 	}
 	for _, member := range membership.Members() {
-		isLogged := isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
+		isLogged := IsReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
 			return status.VerifyingSequence == v.sequence && slices.Contains(status.LogVerifiers, member.ID)
 		})
 		if !isLogged && !v.isComplete() {

@@ -1,4 +1,4 @@
-package doctor
+package governance
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 )
 
 // A member that has missed membership changes follows each only if f + 1 addresses of the outgoing
@@ -15,7 +16,7 @@ import (
 // the changes that it has missed, in an outage in which the quorum of next needs that member.
 func CheckAbsentMembers(council *certificate.Council, next *certificate.Membership, statuses []client.MemberStatus) error {
 	current := council.Membership()
-	voters := ListDependableVoters(current, statuses)
+	voters := doctor.ListDependableVoters(current, statuses)
 	var absentIDs []int
 	for sequence, missed := range council.ListMemberships() {
 		for _, status := range statuses {
@@ -53,7 +54,7 @@ func findKnownSequence(council *certificate.Council, statuses []client.MemberSta
 			return status.AbsentPeerEpochs[absent.Member.ID] > transition.Header.Epoch
 		}
 		switch {
-		case !hasAddress(memberships[i], absent.Member), absent.Epoch > transition.Header.Epoch, isReportedByHonestMember(council.Membership(), statuses, hasPassedSeal):
+		case !hasAddress(memberships[i], absent.Member), absent.Epoch > transition.Header.Epoch, doctor.IsReportedByHonestMember(council.Membership(), statuses, hasPassedSeal):
 			sequence = transition.Next.Sequence()
 		case slices.Contains(transition.QC.Signers, absent.Member.ID):
 			sequence = memberships[i].Sequence()

@@ -141,11 +141,11 @@ func checkConvictions(membership *certificate.Membership, statuses []client.Memb
 
 // IsRolledBack is IsConvicted for evidence that a rollback of the member's disk may explain.
 func IsRolledBack(membership *certificate.Membership, statuses []client.MemberStatus, id certificate.MemberID) bool {
-	return isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool { return slices.Contains(status.RolledBack, id) })
+	return IsReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool { return slices.Contains(status.RolledBack, id) })
 }
 
 // IsConvicted reports whether more than f members, and so an honest one, say
 // that the log convicts the member id.
 func IsConvicted(membership *certificate.Membership, statuses []client.MemberStatus, id certificate.MemberID) bool {
-	return isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool { return slices.Contains(status.Convicted, id) })
+	return IsReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool { return slices.Contains(status.Convicted, id) })
 }

@@ -1,4 +1,4 @@
-package doctor_test
+package governance_test
 
 import (
 	"errors"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/governance"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -63,7 +63,7 @@ func TestCheckAbsentMembers(t *testing.T) {
 			}
 			statuses = append(statuses, status)
 		}
-		if err := doctor.CheckAbsentMembers(chain.Council, moveMembers(chain, test.nextMove...), statuses); (err != nil) != test.isRefused {
+		if err := governance.CheckAbsentMembers(chain.Council, moveMembers(chain, test.nextMove...), statuses); (err != nil) != test.isRefused {
 			t.Errorf("%s: error %v, expected a refusal: %t", test.name, err, test.isRefused)
 		}
 	}

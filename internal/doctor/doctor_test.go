@@ -10,7 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 )
 
 // newMembership has one member, on its own host, for each letter of sites.

@@ -1,4 +1,4 @@
-package doctor
+package governance
 
 import (
 	"fmt"
@@ -6,16 +6,17 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
-// CheckConvictedMachines returns an error if next has a new signing key at the address of a convicted member. A conviction is
+// checkConvictedMachines returns an error if next has a new signing key at the address of a convicted member. A conviction is
 // of one key, so that would clear it. A machine that is stopped, or hides its keys, cannot be told from a clean one at the same
 // address, so the operator must list its member in replacedIDs. That does not help if the machine reports to hold the new key.
-func CheckConvictedMachines(current, next *certificate.Membership, statuses []client.MemberStatus, replacedIDs []int) error {
+func checkConvictedMachines(current, next *certificate.Membership, statuses []client.MemberStatus, replacedIDs []int) error {
 	for _, status := range statuses {
 		convicted := status.Member
-		if !IsConvicted(current, statuses, convicted.ID) {
+		if !doctor.IsConvicted(current, statuses, convicted.ID) {
 			continue
 		}
 		for _, proposed := range next.Members() {

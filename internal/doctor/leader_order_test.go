@@ -8,7 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 )
 
 func TestDoctorSuggestsTheCentralSiteDespiteAByzantineMember(t *testing.T) {

@@ -1,4 +1,4 @@
-package cli
+package supervisor
 
 import (
 	"bytes"
@@ -42,8 +42,10 @@ var (
 	machineFamilies = map[elf.Machine]elf.Machine{elf.EM_386: elf.EM_X86_64, elf.EM_ARM: elf.EM_AARCH64, elf.EM_PPC: elf.EM_PPC64}
 )
 
-// checkExecutable fails if the system could not start the command name. It runs nothing, and accepts what it cannot decide.
-// depth is the number of scripts that led to name.
+// CheckCommand fails if the system could not start the command name. It runs nothing, and accepts what it cannot decide.
+func CheckCommand(name string) error { return checkExecutable(name, 0) }
+
+// checkExecutable is CheckCommand for a name to which depth scripts have led.
 func checkExecutable(name string, depth int) error {
 	path, err := exec.LookPath(name)
 	if err != nil || runtime.GOOS == "windows" {

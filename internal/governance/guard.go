@@ -1,0 +1,87 @@
+// Package governance has the checks that an administrator's program makes before it proposes or approves a
+// membership change. The council cannot make them, because they depend on which machines are running.
+package governance
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/resolver"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+const (
+	retryInterval = 250 * time.Millisecond
+	// probeTimeout is short because a paused member uses all of it.
+	probeTimeout = 3 * time.Second
+)
+
+// MembershipGuard compares a membership change with the statuses of the current members.
+type MembershipGuard struct {
+	Client        *client.Client
+	FetchStatuses func() ([]client.MemberStatus, error)
+	RetryTimeout  time.Duration
+	// ReplacedIDs are the convicted members whose addresses the operator has given to clean machines.
+	ReplacedIDs []int
+}
+
+// CheckChange refuses a membership that could halt the council or lose its log if it took effect
+// now. It repeats a failed check for RetryTimeout, in which a running member loads a key from `member rotate`.
+func (g *MembershipGuard) CheckChange(ctx context.Context, next *certificate.Membership) error {
+	deadline := time.Now().Add(g.RetryTimeout)
+	for {
+		statuses, err := g.FetchStatuses()
+		if err != nil {
+			return err
+		}
+		council := g.Client.Council()
+		current := council.Membership()
+		if current.Hash() == next.Hash() {
+			return nil
+		} else if current.Sequence() >= next.Sequence() {
+			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
+		}
+		probeUnlistedKeys(ctx, next, statuses)
+		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), checkConvictedMachines(current, next, statuses, g.ReplacedIDs))
+		err = cmp.Or(permanentErr, CheckStayingMembers(current, next, statuses), CheckAbsentMembers(council, next, statuses))
+		if err == nil {
+			return nil
+		}
+		if permanentErr != nil || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
+			return fmt.Errorf("%w (--force overrides this check)", err)
+		}
+	}
+}
+
+// probeUnlistedKeys completes the statuses of members of earlier releases, which list no keys. A member loads
+// its two keys together, so a handshake under the transport key that next proposes shows that it has both.
+func probeUnlistedKeys(ctx context.Context, next *certificate.Membership, statuses []client.MemberStatus) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for i, status := range statuses {
+		proposed, found := next.Find(status.Member.ID)
+		if !found || status.Err != nil || len(status.PublicKeys) > 0 || proposed.TransportKey == status.Member.TransportKey {
+			continue
+		}
+		probes.Go(func() {
+			conn, err := resolver.DialTCP(ctx, status.Member.APIAddress)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if tls.Client(conn, auth.NewClientConfig(proposed.TransportKey)).HandshakeContext(ctx) == nil {
+				statuses[i].PublicKeys = []certificate.PublicKey{proposed.SigningKey, proposed.TransportKey}
+			}
+		})
+	}
+}
