@@ -215,3 +215,46 @@ The real client in the simulator and the fixes of stale answers changed these.
 | sim's two strategies with withheld calls | The originals are expected failures. The passing copies differ only in that Byzantine members serve clients, which is a weaker attack. |
 | client `TestColdAgreementAsksNearestMembers` | As strict: 104 ms for the read from f + 1 members, and three round trips for the list. |
 | promises `submitNew` | As strict: the operation is recorded in the same way, and only the client's method differs. |
+
+## Review of the new request path
+
+A model that did not write the port read each test of the simulator, the pacemaker, the relays and the consensus core that the new request path changed or deleted. It ran the replacements.
+
+### Limits that the port had loosened
+
+| Test | Verdict |
+|---|---|
+| `TestFloodingPrincipalIsLimitedAndDelaysNobody` | Restored to 4,200 entries a second. |
+| `TestLeaderLimitsTheCutsInFlight` | The port allowed 4 to 12 cuts. It now requires exactly 8. |
+| `TestFetchedBaseChainSurvivesViewChanges` | In the port the other members fetched the cuts and committed them, so nobody fetched a base. It now builds the longest chain of large requests that members vote for, and requires a fetch of over 1 MiB. The limit of 1.2 s is unchanged. |
+| `TestSecondNewViewOfAViewIsIgnored` | Restored to 2 s. The first leader now falls silent, since lost votes alone end a view only after 3 s. The planted bug still fails it. |
+| `TestTimeoutAtTheDecidingVoteKeepsTheBlock` | Its delays must surround the commit timeout, which is now 3 s instead of 1.25. It is stricter in that some runs must end before that timeout and some after. |
+| `TestSlowLeaderIsReplaced` | **Weaker in one case.** A leader that delays every cut by 200 ms is no longer replaced, and the longest wait is then 441 ms. One of 250 ms or more must be. Every wait must stay under 1.2 s instead of 1.5, or under 450 ms if the leader stays, and there are seven delays instead of three. |
+| `TestForwardedObsoleteInputsDoNotDelayRequests` | It counted the members' votes too, and any input now causes a block. It counts the signatures of inputs, with the same limit, and requires that cuts named the obsolete ones. |
+| The planted bug `fence one too low` | As strict. Members build only 12 heights above a commit QC, so 11 is now the highest fence that is unsafe. |
+| The planted bug `no deduplication` | It went undetected, because the selection also leaves out logged requests. It now disables both checks. |
+
+### Deleted tests
+
+| Deleted | What it protected | Now |
+|---|---|---|
+| sim `TestInvalidBlockDoesNotBlockTheConsensusGoroutine` | Forgeries take no time on the consensus goroutine | Restored as `TestForgedBatchesDoNotBlockTheConsensusGoroutine` |
+| sim `TestInvalidEntriesDoNotDisplaceLeadersBlock`, `TestOnlyTheLeaderAndTheRelaySupplyEntries` | A third member cannot spoil the leader's message | Restored as ordering `TestForgedCutOrBatchDisplacesNoGenuineOne` |
+| sim `TestForgedTimedForwardsUseUpSendersBudget` | A forger's cost is bounded | It was not: each forger cost every member 64 signatures a second. Fixed, with ordering `TestLeaderTakesNoMoreInlineInputsOfAForger`. |
+| sim `TestMemberThatHearsNoQuorumPassesNothingOn` | A partition causes no more traffic | Restored as ordering `TestOriginWithoutAQuorumSendsOneBatch` |
+| sim `TestNewConnectionToTheLeaderCarriesTheWaitingRequests` | A lost connection causes no complaint | Restored as ordering `TestNewConnectionToTheLeaderCarriesTheTimedQCs`. A lost inline input goes in a batch after 2d. |
+| sim `TestFollowerKeepsForwardsOnlyUntilALeaderCommits`, `TestNewLeaderProposesOneBlockOfBacklogUntilItsFirstCommit` | The start of a view | Restored as ordering `TestNextLeaderKeepsInlineInputsAndOpensItsWindowGradually`. A follower keeps at most 192 units of an origin. |
+| sim `TestMemberDropsItsRelayWhenABlockIsSlowToCommit`, `TestMemberDropsItsRelayWhenATimedInputIsSlow` | A relay cannot cause a complaint | Restored as `TestMemberWithoutCutsOrItsRelaysQCsCommitsAndDoesNotComplain`, beside the attack `relays delay commit QCs` |
+| sim `TestPeerThatMakesProgressGetsNoResentProposal` | A slow link is not loaded with copies | Restored as `TestPeerThatMakesProgressGetsEachCutAtMostTwice`. The second copy comes from another peer. |
+| sim `TestRelayedProposalsDoNotThrottleAnHonestRelay` | No attack makes honest members throttle each other | Each of the attacks on ordering now checks that, and one has the largest fetches. |
+| sim `TestUnexecutableProposalsDoNotRaiseTheTimeouts` | Useless work earns the leader no time | Restored as the attack `cuts after a gap name forged batches` |
+| sim `TestMemberThatCannotReachTheLeaderPassesRequestsOnAtOnce` | Such a member's requests are ordered | The port's replacement checks the wait itself. |
+| sim `TestLeaderOfFewPrincipalsHasHalfTheCostInFlight`, `TestLeaderOfSlowMembersHasLessInFlight`, the two `TestIdleLeader…`, `TestMembersPaceALeaderThatServesOnePrincipal`, `TestMembersAllowSuchALeaderHalfTheCostInFlight`; the transcript `cost_in_flight` | The work ahead of a request is bounded | The window of cuts and the selection bound it: `TestLeaderLimitsTheCutsInFlight`, ordering `TestCutFarBeyondTheWindowStopsNoTimer`, and state `TestFloodsNeitherDelayOtherPrincipalsNorFillABlock`. |
+| sim `TestOneCopyOfAProposalCrossesEachLink`, `TestNewLeaderSendsItsFirstBlockDirectly`, `TestLeaderCannotGetRelayIgnored`, `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain`; six tests of package relay | Proposals through relays | Gone: cuts travel directly. Every run still fails if one honest member penalizes another. |
+| sim `TestPredictedHeaderWithOtherEntriesDoesNotStopTheNextLeader`; the transcript `foreign_header` | A leader's entries under another's header | Gone: a member takes a block only for a QC. The transcript `invalid_blocks` has wrong entries in a fetched one. |
+| pacemaker `TestNewLeaderMustCommitSoon`, and the causes `idle and silent` and `expired block` | A mute leader is replaced | Ordering `TestLeaderOwesAFirstCutAndOneInEachIdleInterval`, and sim `TestExpiredProposalsAreAbandonedAtOnce` |
+| pacemaker `TestCostlyBlocksExtendTheCommitTimeoutWithinALimit`, `TestBusyHostsAreOwedLess`, and the cause `silent on slow machines` | Timeouts on slow machines | Restored as two causes and `TestBusyHostsRaiseTheTimeoutButNotItsUsualValue` |
+| pacemaker's five tests of a shared or a new leader's extension, and its two of the service rate | Allowances for a leader that executes | Gone: the leader's duty does not depend on the load. Sim `TestTenCensoringLeadersAreReplacedInTime` checks the sum. |
+| pacemaker `TestSealRestartsNoTimer`, `TestLeaderKeepsItsTenureAtAMemberThatLeftAlone` | Seals give a leader no time | A seal now ends the timers, and is refused in a view's first 2T. The attack `seals void the manifests` checks the bound. |
+| pacemaker's three tests of overdue time | A leader that is always nearly late is replaced | **Gone, and the behaviour too.** [The request path](request-path.md#a-leader-that-is-always-nearly-late) has what that costs. |
+| The disabled rules for obsolete inputs and for the consensus goroutine | That their tests can fail | Restored. That for the chain in flight had no rule left to disable. |
