@@ -50,6 +50,10 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 			stallCommits(h)
 			h.observed.NextArrivedAt -= clock.MaxSkew
 		}, minLateTimeout + 4*100*time.Millisecond},
+		"no commit after a peer has left": {func(h *harness) {
+			h.fakePeers[1].View = 1
+			stallCommits(h)
+		}, minLateTimeout + 40*time.Millisecond},
 		"disconnected": {func(h *harness) {
 			loseLeader(h)
 			h.observed.HasInputs, h.peers.GetPeer(0).IsConnected = true, false

@@ -25,6 +25,8 @@ const (
 	maxStoredSize = 768 << 20
 	// restartTimeout is how long a restarted member may take to connect and catch up.
 	restartTimeout = 500 * time.Millisecond
+	// fenceStallDuration is T, less the delay by which two members can differ in their last commit.
+	fenceStallDuration = 200 * time.Millisecond
 	// leaderPollInterval is shorter than any view that fails.
 	leaderPollInterval = 4 * time.Millisecond
 )
@@ -63,8 +65,11 @@ type livenessRun struct {
 	// From outageFrom to outageUntil fewer than a quorum of honest members are connected.
 	outageFrom, outageUntil time.Duration
 	restarted               *node
-	// fencedAt is the last view in which restarted had a fence, with the height that was committed when it first had one there.
-	fencedAt certificate.Rank
+	// fencedView is the last view in which restarted had a fence, and fencedUntil the last time.
+	fencedView  certificate.Rank
+	fencedUntil time.Duration
+	// committedAt is when the height in status last changed.
+	committedAt time.Duration
 	// viewAfterOutage is the highest view of an honest member at outageUntil.
 	viewAfterOutage certificate.Rank
 
@@ -208,10 +213,10 @@ func (r *livenessRun) isLeaderCorrect(view certificate.Rank) bool {
 		view.Compare(r.viewAfterOutage) >= 0
 }
 
-// isBlockedByFence reports that the honest members are no quorum in the view of last without the restarted one, and that
-// no block was committed there since it has had a fence, so the Byzantine members withhold their votes.
-func (r *livenessRun) isBlockedByFence(last *replica.Status) bool {
-	isFenced := last.Epoch == r.fencedAt.Epoch && last.View == r.fencedAt.View && last.Height <= r.fencedAt.Height
+// isBlockedByFence reports that the honest members are no quorum in view without the restarted one, and that
+// its fence has outlasted the last commit there by fenceStallDuration, so the Byzantine members withhold their votes.
+func (r *livenessRun) isBlockedByFence(view certificate.Rank) bool {
+	isFenced := view == r.fencedView && r.fencedUntil-r.committedAt >= fenceStallDuration
 	return isFenced && len(r.honest)-1 < r.getMembership().QuorumSize()
 }
 
@@ -219,9 +224,8 @@ func (r *livenessRun) recordFence() {
 	if r.restarted == nil || r.restarted.process == nil {
 		return
 	}
-	status := r.restarted.process.replica.Status()
-	if status.Fence != 0 && (status.Epoch != r.fencedAt.Epoch || status.View != r.fencedAt.View) {
-		r.fencedAt = certificate.Rank{Epoch: status.Epoch, View: status.View, Height: r.checker.getTip().Height}
+	if status := r.restarted.process.replica.Status(); status.Fence != 0 && getView(status) == getView(r.status) {
+		r.fencedView, r.fencedUntil = getView(status), r.now
 	}
 }
 
@@ -241,10 +245,13 @@ func (r *livenessRun) pollLeader() {
 	previous := r.status
 	r.status = r.reference.process.replica.Status()
 	if r.status.Epoch == previous.Epoch && r.status.View == previous.View {
+		if r.status.Height != previous.Height {
+			r.committedAt = r.now
+		}
 		return
 	}
 	r.viewStartedAt = r.now
-	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) && !r.isHandover() && !r.isBlockedByFence(&previous) {
+	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) && !r.isHandover() && !r.isBlockedByFence(getView(previous)) {
 		r.outcome.addScore(r.classifyCorrectLeader(), Score{Ratio: replacementRatio, Detail: fmt.Sprintf(
 			"the correct leader %s of view %d was replaced at %s", r.getLeader(), previous.View, roundDuration(r.now-r.startedAt))})
 	}

@@ -161,6 +161,14 @@ func TestLostVotesAndCutsAreResent(t *testing.T) {
 			restore()
 			s.runFor(time.Second)
 			s.require(s.isOrdered(request) && getStatus(s.nodes[1]).View == 0, "a certificate without a view change")
+
+			// This loss also covers the cut that names the request's batch, and the next cut is an idle interval away.
+			request, restore = s.createAction(s.clients.engineers[0]), s.dropMessages(isLost)
+			s.submit(request, s.nodes[0])
+			s.runFor(150 * time.Millisecond)
+			restore()
+			s.runFor(300 * time.Millisecond)
+			s.require(s.isOrdered(request) && getStatus(s.nodes[1]).View == 0, "a second certificate without a view change")
 		})
 	}
 }
