@@ -261,3 +261,12 @@ A model that did not write the port read each test of the simulator, the pacemak
 
 A liveness run excuses the handover that a fence and withheld votes force. It required that nothing was committed since the fence began, which a vote from before the restart could falsify. It now requires a fence and 200 ms without a commit.
 `TestLostVotesAndCutsAreResent` passed without retransmission, because the cut for the request's batch repaired the loss. It now also loses that cut's messages.
+
+### Disabled rules whose tests passed
+
+| Rule | Verdict |
+|---|---|
+| Members vote for no block with a distant time | `TestCutWithDistantTimeGetsNoVote` restarted the members, whose fences then kept them from voting at all. It now pauses them, and requires votes for a cut with the right time. |
+| Preverifications in flight are bounded | Only blocks from the WAL still need one. The transcript `long_chain` has that case now. |
+| Blocks below a QC stay cached | A second call had made the disabled one redundant. The record now disables the rule itself. |
+| A new block is not exempt from the cost limit; a refused proposal is judged again under a QC | Deleted with their code. A member executes no block that it has not built or that lacks a QC, and the builder always applies the limit. |

@@ -32,8 +32,8 @@ type blockNode struct {
 	isStored bool
 	// isCertified reports that the block came from the WAL, or that a QC certifies its header.
 	isCertified bool
-	// skipsSignatures reports that the QC came before this member began to check the client
-	// signatures. Omitting that check lets a member that is short of CPU catch up.
+	// skipsSignatures reports that a QC vouches for the client signatures.
+	// Omitting their check lets a member that is short of CPU catch up.
 	skipsSignatures bool
 }
 
@@ -47,8 +47,7 @@ func (n *blockNode) isAuthentic() bool { return n.frontier != nil || n.isStored 
 // markCertified records that a QC certifies the header.
 func (n *blockNode) markCertified() {
 	if !n.isCertified {
-		n.skipsSignatures = n.invalid == nil && !n.isPreverifying
-		n.isCertified, n.invalid = true, nil
+		n.isCertified, n.skipsSignatures = true, true
 	}
 }
 

@@ -99,8 +99,8 @@ func (c *Core) discardEntries(node *blockNode) {
 	c.penalize(c.getPeer(node.source), "block entries do not match the header")
 }
 
-// execute validates node on top of parent and records the result in node. It
-// returns false if the entries are not those that the header commits to.
+// execute validates node, which has a QC or was valid before, on top of parent and records
+// the result in node. It returns false if the entries are not those that the header commits to.
 func (c *Core) execute(parent, node *blockNode) bool {
 	block := node.block
 	frontier := *parent.frontier
@@ -114,7 +114,7 @@ func (c *Core) execute(parent, node *blockNode) bool {
 		node.body = c.machine.Preverify(block.Entries)
 	}
 	layer, err := c.executeBody(parent, node)
-	if node.isCertified && (errors.Is(err, state.ErrBlockFull) || errors.Is(err, state.ErrTooCostly)) {
+	if errors.Is(err, state.ErrBlockFull) || errors.Is(err, state.ErrTooCostly) {
 		node.body = state.ParseBody(block.Entries) // a release without cost limits may have locked it
 		layer, err = c.executeBody(parent, node)
 	}

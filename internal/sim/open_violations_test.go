@@ -52,12 +52,17 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 	expectFailureAtSomeSeed(t, expected.reason, strategy.Seed, func(seed uint64) error {
 		seeded := strategy.clone()
 		seeded.Seed = seed
-		r := startLivenessRun(t, seeded)
+		r := newLivenessRun(seeded, Trace{}) // the cleanup of startLivenessRun would keep the run of every seed in memory
+		r.startCouncil()
+		r.startAttack()
 		if addLoad != nil {
 			addLoad(r)
 		}
 		for r.result.Violation == nil && !r.isFinished() && r.outcome.Scores[expected.class].Ratio <= 1 {
 			r.runFor(100 * time.Millisecond)
+		}
+		if r.result.Violation != nil {
+			t.Fatal(r.result.Violation)
 		}
 		r.addFinalScores()
 		return expected.findIn(&r.outcome)

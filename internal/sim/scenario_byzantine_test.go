@@ -158,22 +158,21 @@ func TestStalledLeaderLimitsRetransmission(t *testing.T) {
 	s.require(*sentBytes < 2<<20, fmt.Sprintf("under 2 MiB of cuts in 1 s, not %d bytes", *sentBytes))
 }
 
+// The offset 0 shows that nothing else keeps the members from voting.
 func TestCutWithDistantTimeGetsNoVote(t *testing.T) {
 	t.Parallel()
-	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, 24 * time.Hour} {
+	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 0, 10 * time.Second, 24 * time.Hour} {
 		s := startScenario(t, 4, 0)
-		s.adversary.rewrites = []rewrite{(*adversary).withholdCuts}
-		// A long outage makes a time far in the past later than the parent's.
-		cutPower(s.nodes)
-		s.runFor(2 * time.Hour)
-		restoreNetwork := s.dropMessages(isMessageOfType[*wire.Cut])
-		restorePower(s.nodes)
-		s.requireVoting(s.nodes, time.Second)
-		s.runFor(200 * time.Millisecond)
-		restoreNetwork()
+		s.takeOverLeader(100 * time.Millisecond)
+		// A long pause makes a time far in the past later than the parent's.
+		for _, member := range s.nodes {
+			member.process.pauseFor(2 * time.Hour)
+		}
+		s.runFor(2*time.Hour + 50*time.Millisecond)
 		forged := s.forgeEmptyCut(s.nodes[0], 0, s.checker.getTip(), s.getTrueTime().Add(offset))
-		forged.block.isInvalid = true // The checker reports any vote for it.
 		s.send(s.nodes[0], forged.cut, s.nodes...)
+		s.runFor(100 * time.Millisecond)
+		s.require((s.countVotes(forged) > 0) == (offset == 0), "votes only for the offset 0, not for "+offset.String())
 		s.requireCertificate(s.nodes[1:], 5*time.Second)
 		s.require(s.checker.getTip().Time.Sub(s.getTrueTime()).Abs() < time.Second, "the log's time to stay right")
 	}
