@@ -14,10 +14,8 @@ const (
 	// maxHeavySize is the size of the live batches from which a principal adds nothing above baseSize.
 	// The rest of a manifest stays free for the others.
 	maxHeavySize = wire.MaxManifestSize / 2
-	// An input that has waited for a batch for overdueCommitCount commits is refused if its principal has a backlog.
-	// That is enough to drain what a stall leaves. Every recheckCommitCount commits after that, the state may have come to refuse it.
-	overdueCommitCount = 72
-	recheckCommitCount = 24
+	// Every recheckCommitCount commits, the state may have come to refuse an input that still waits.
+	recheckCommitCount = 64
 )
 
 // batch is a batch of this member's manifest.
@@ -29,8 +27,8 @@ type batch struct {
 	// namedHeight is that of the first cut that named a manifest with the batch, or 0.
 	namedHeight uint64
 	// isChecked reports that the block at namedHeight is committed, and that its leftovers have passed Check.
-	isChecked  bool
-	hasRefusal bool
+	isChecked              bool
+	hasRefusal, hasOverdue bool
 }
 
 func (p *Pool) getQueue(held *item) *roundrobin.Queue[*principal, []*item] {
@@ -54,8 +52,19 @@ func (p *Pool) leaveBatch(held *item) {
 	if held.batch != nil {
 		held.batch.liveCount--
 		p.addBatchedSize(held.principal, -held.size)
+		held.setOverdue(false)
 		held.batch = nil
 	}
+}
+
+func (i *item) setOverdue(isOverdue bool) {
+	switch {
+	case isOverdue && !i.isOverdue:
+		i.principal.overdueSize += i.size
+	case !isOverdue && i.isOverdue:
+		i.principal.overdueSize -= i.size
+	}
+	i.isOverdue = isOverdue
 }
 
 // MarkNamed records that the cut at height names a manifest with the batches ids.
@@ -68,19 +77,30 @@ func (p *Pool) MarkNamed(ids []wire.BatchID, height uint64) {
 	}
 }
 
-// checkBatches looks at the inputs that the committed blocks, which end at height, have passed over.
-func (p *Pool) checkBatches(now time.Duration, height uint64) {
+// markOverdue finds the inputs that overdueBlockCount blocks, which end at height, have passed over.
+func (p *Pool) markOverdue(height uint64) {
 	for _, live := range p.batches {
-		if live.liveCount == 0 || live.namedHeight == 0 || live.namedHeight > height {
+		if live.hasOverdue || live.namedHeight == 0 || height+1 < live.namedHeight+overdueBlockCount {
 			continue
 		}
-		isOverdue := height >= live.namedHeight+overdueBlockCount
-		for i := 0; i < len(live.items) && (isOverdue || !live.isChecked); i++ {
-			switch held := live.items[i]; {
-			case held.batch != live || held.isBuilt:
-			case !live.isChecked && p.refuseIfUnorderable(held):
-			case isOverdue:
-				p.halveWindow(now, held.principal)
+		for _, held := range live.items {
+			if held.batch == live && !held.isBuilt {
+				held.setOverdue(true)
+			}
+		}
+		live.hasOverdue = true
+	}
+}
+
+// checkBatches checks, once, the inputs that the committed blocks, which end at height, have passed over.
+func (p *Pool) checkBatches(height uint64) {
+	for _, live := range p.batches {
+		if live.isChecked || live.namedHeight == 0 || live.namedHeight > height {
+			continue
+		}
+		for _, held := range live.items {
+			if held.batch == live && !held.isBuilt {
+				p.refuseIfUnorderable(held)
 			}
 		}
 		live.isChecked = true
@@ -97,19 +117,15 @@ func (p *Pool) retireRefused() {
 	}
 }
 
-// checkQueues looks at the inputs that have waited for many commits. A lone large input stays, since it waits for a turn that only some blocks give.
-func (p *Pool) checkQueues(now time.Duration) {
+// checkQueues checks the inputs that have waited for a multiple of recheckCommitCount commits.
+func (p *Pool) checkQueues() {
 	for held := range p.iterateItems {
 		age := p.commitCount - held.admittedCommitCount
-		if age < overdueCommitCount {
+		if age < recheckCommitCount {
 			return
 		}
-		if age%recheckCommitCount != 0 || held.isBuilt || p.refuseIfUnorderable(held) || held.batch != nil || held.isInline || held.isReserved {
-			continue
-		}
-		p.halveWindow(now, held.principal)
-		if held.principal.size > held.size && held.principal.hasBacklog(now, 0) {
-			p.refuseItem(held, ErrBacklog)
+		if age%recheckCommitCount == 0 && !held.isBuilt {
+			p.refuseIfUnorderable(held)
 		}
 	}
 }
@@ -163,6 +179,9 @@ func (p *Pool) TakeBatch(newBatch func(wire.Inputs) *wire.Batch) *wire.Batch {
 		filler.fill(&p.queues[i])
 	}
 	p.congestion.observeWindow(filler.now, filler.isWindowClosed)
+	if filler.hasThrottled {
+		p.nextThrottledBatchAt = filler.now + throttledBatchInterval
+	}
 	if len(added.items) == 0 {
 		return nil
 	}
@@ -197,12 +216,12 @@ func (p *Pool) retire(retired *batch) {
 
 // batchFiller is the state of one call of TakeBatch.
 type batchFiller struct {
-	pool               *Pool
-	now                time.Duration
-	batch              *batch
-	size, manifestSize int
-	spareWindow        int
-	isWindowClosed     bool
+	pool                         *Pool
+	now                          time.Duration
+	batch                        *batch
+	size, manifestSize           int
+	spareWindow                  int
+	isWindowClosed, hasThrottled bool
 }
 
 // fill takes one item of each principal in turn, until none has one that it may add.
@@ -234,19 +253,23 @@ func (f *batchFiller) fill(queue *roundrobin.Queue[*principal, []*item]) {
 }
 
 func (f *batchFiller) mayAdd(next *item) bool {
-	author, limit := next.principal, next.principal.window
-	if f.now >= author.throttledUntil {
-		limit = max(limit, f.spareWindow)
+	author := next.principal
+	switch {
+	case next.isExempt(0):
+		return true
+	case author.overdueSize > 0 && author.batchedSize+next.size > baseSize:
+		return false
+	case author.isThrottled(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
+		return false
 	}
+	limit := max(baseSize, f.spareWindow, int(author.committedHere.rate*shareBurst.Seconds()))
 	if window := &f.pool.congestion; f.now < window.windowUntil {
 		limit = min(limit, max(window.getWindow()/4, baseSize))
 	}
 	if f.manifestSize >= maxHeavySize {
 		limit = min(limit, baseSize)
 	}
-	// The principal's ordinary backlog must not keep out its few reserved inputs.
-	isExempt := next.isReserved && author.reservedSize <= max(baseSize, next.size)
-	return isExempt || author.batchedSize == 0 || author.batchedSize+next.size <= limit
+	return author.batchedSize == 0 || author.batchedSize+next.size <= limit
 }
 
 func (f *batchFiller) add(next *item) {
@@ -254,6 +277,7 @@ func (f *batchFiller) add(next *item) {
 	f.pool.addBatchedSize(next.principal, next.size)
 	f.batch.items = append(f.batch.items, next)
 	f.batch.liveCount++
+	f.hasThrottled = f.hasThrottled || next.principal.isThrottled(f.now) && !next.isExempt(0)
 	f.size += next.size
 	f.manifestSize += next.size
 }

@@ -3,158 +3,112 @@ package mempool
 import (
 	"maps"
 	"time"
-
-	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// Every member receives and parses every batch. So a flood must wait at its origins, and each principal has a window
-// for its inputs in batches. The window grows by what is committed, and is halved if the blocks cannot take that much.
+// Every member receives and parses every batch. So a flood must wait at its origins, or be refused there.
 const (
-	initialWindow = 2 * baseSize
-	// A window is halved once the blocks have passed over one of its inputs for overdueBlockCount heights.
+	// A principal adds nothing above baseSize to the batches while overdueBlockCount blocks have passed over one of its inputs.
 	// Blocks, unlike time, do not pass in a stall or under a slow leader.
-	overdueBlockCount = 6
-	// It is also halved while the blocks are slow, if principals above shareRate units a second have most of them and its own is one of those.
-	shareRate = 300
-	// A share is less if the blocks hold fewer than minShareCount of them.
-	minShareCount = 16
-	// sharePeriod is the time over which that is measured, and the least time between two halvings.
-	sharePeriod = 200 * time.Millisecond
-	// For throttleDuration after a halving the window grows slowly, and the principal may hold only twice that, or baseSize.
-	throttleDuration = 2 * time.Second
+	overdueBlockCount = 3
+	// A principal is throttled for throttleDuration after it was over its share, or was refused for that.
+	throttleDuration = time.Second
+	// throttledBatchInterval separates the small batches of throttled principals, since each batch costs every member a signature.
+	throttledBatchInterval = 2 * sharePeriod
 )
 
 // principal is what the pool holds of one author.
 type principal struct {
-	name string
 	// size is that of all its items. The others are parts of it.
-	size, reservedSize, inlineSize, batchedSize int
-	window                                      int
-	// throttledUntil is throttleDuration after the last halving.
+	size, reservedSize, inlineSize, batchedSize, overdueSize int
+	// committed measures its charges from all origins, and committedHere the size of those that this pool held.
+	committed, committedHere rateMeter
+
 	throttledUntil time.Duration
-	// completedSize is what has been committed without yet raising the window.
-	completedSize int
-	isShed        bool
+	// allowedRate is this origin's part of the principal's share, in units a second. It fills the token bucket credit, which limits a throttled principal.
+	allowedRate, credit float64
+	creditedAt          time.Duration
 }
 
-// halveWindow sheds a principal whose window is halved again while it holds several times that. One halving can follow a stall or a burst.
-func (p *Pool) halveWindow(now time.Duration, author *principal) {
-	if author.throttledUntil-now > throttleDuration-sharePeriod {
-		return
+func (p *Pool) findOrAddPrincipal(name string) *principal {
+	found := p.principals[name]
+	if found == nil {
+		found = new(principal)
+		p.principals[name] = found
 	}
-	isRepeated := now < author.throttledUntil
-	if !isRepeated {
-		author.window = max(author.window, author.batchedSize) // a spare window may have allowed that
-	}
-	author.window = max(min(author.window, max(author.batchedSize, baseSize))/2, 1)
-	author.throttledUntil, author.completedSize = now+throttleDuration, 0
-	author.isShed = isRepeated && author.size > 2*author.getHeldLimit()
-	p.hasShedPrincipal = p.hasShedPrincipal || author.isShed
+	return found
 }
 
-// shedPrincipals refuses the newest inputs of those principals, down to what they may hold.
-func (p *Pool) shedPrincipals() {
-	if !p.hasShedPrincipal {
-		return
+func (p *principal) isThrottled(now time.Duration) bool { return now < p.throttledUntil }
+
+func (p *Pool) throttle(now time.Duration, author *principal) {
+	if !author.isThrottled(now) {
+		author.credit, author.creditedAt = 0, now
 	}
-	p.hasShedPrincipal = false
-	for element := p.order.Back(); element != nil; {
+	author.throttledUntil, p.shares.activeUntil = now+throttleDuration, now+throttleDuration
+}
+
+// updateAllowance scales what this origin has lately had committed by the ratio of the principal's share to its total rate.
+// So the origins divide the share in proportion to their use, however many there are.
+func (p *principal) updateAllowance(now, elapsed time.Duration, shareRate float64) {
+	p.refill(now)
+	p.committed.finishPeriod(elapsed)
+	p.committedHere.finishPeriod(elapsed)
+	p.allowedRate = p.committedHere.rate * shareRate / max(p.committed.rate, 1)
+}
+
+func (p *principal) getBurstSize() int { return int(p.allowedRate * shareBurst.Seconds()) }
+
+func (p *principal) refill(now time.Duration) {
+	p.credit, p.creditedAt = min(p.credit+p.allowedRate*(now-p.creditedAt).Seconds(), float64(p.getBurstSize())), now
+}
+
+// chargeCredit reports whether the principal of added may submit it. One that holds nothing always may, so that it can move to another origin.
+func (p *Pool) chargeCredit(now time.Duration, added *item) bool {
+	author := added.principal
+	if !author.isThrottled(now) || added.isExempt(added.size) {
+		return true
+	}
+	author.refill(now)
+	if author.size > 0 && (author.credit <= 0 || author.size > author.getBurstSize()) {
+		p.throttle(now, author)
+		return false
+	}
+	author.credit = max(author.credit, 0) - float64(added.size)
+	return true
+}
+
+// isExempt reports one of the few reserved inputs that the principal's backlog must not keep out. added is 0 if the pool holds the item, and otherwise its size.
+func (i *item) isExempt(added int) bool {
+	return i.input.Request() == nil || i.isReserved && i.principal.reservedSize+added <= max(baseSize, i.size)
+}
+
+// shedPrincipals refuses the newest inputs of each throttled principal that holds over twice its burst, down to that.
+func (p *Pool) shedPrincipals(now time.Duration) {
+	for element := p.order.Back(); element != nil && now < p.shares.activeUntil; {
 		newest, _ := element.Value.(*item)
 		element = element.Prev()
 		author := newest.principal
-		author.isShed = author.isShed && author.size > max(author.getHeldLimit(), newest.size)
-		if author.isShed && !newest.isReserved && !newest.isBuilt {
+		if author.isThrottled(now) && author.size > max(2*author.getBurstSize(), newest.size) && !newest.isBuilt && !newest.isExempt(0) {
 			p.refuseItem(newest, ErrBacklog)
 		}
 	}
 }
 
-func (p *principal) getHeldLimit() int { return max(2*p.window, baseSize) }
-
-func (p *principal) observeCompletion(now time.Duration, size int) {
-	const throttledRatio = 8
-	if now < p.throttledUntil {
-		p.completedSize += size
-		size, p.completedSize = p.completedSize/throttledRatio, p.completedSize%throttledRatio
-	}
-	p.window = min(p.window+size, wire.MaxBatchSize)
-}
-
-// hasBacklog reports that the principal is throttled, and would hold too much with size more.
-func (p *principal) hasBacklog(now time.Duration, size int) bool {
-	return now < p.throttledUntil && p.size > 0 && p.size+size > p.getHeldLimit()
-}
-
-// getSpareWindow divides the first windows of ten floods between the principals that want more than baseSize, so that a lone burst need not wait for its own to grow.
+// getSpareWindow is what a burst may have in batches before any of it is committed. For ten floods it is about baseSize.
 func (p *Pool) getSpareWindow() int {
-	heavyCount := 0
+	burstCount := 0
 	for author := range p.queues[1].All() {
 		if author.size > baseSize {
-			heavyCount++
+			burstCount++
 		}
 	}
-	return 10 * initialWindow / max(heavyCount, 1)
+	return maxHeavySize / max(burstCount*burstCount, 1)
 }
 
-// shareMeter adds up each principal's committed inputs, from all origins, while the blocks are slow.
-type shareMeter struct {
-	periodStart time.Duration
-	charges     map[string]int
-	// excesses has what each principal has lately had above its share.
-	excesses map[string]int
-}
-
-// SetSlow says whether the blocks take much longer to commit than the network and the disks explain.
-func (p *Pool) SetSlow(isSlow bool) { p.isSlow = isSlow }
-
-// limitShares takes the inputs of a commit. The loops over the map are independent of its order.
-func (p *Pool) limitShares(now time.Duration, ordered []state.Ordered) {
-	meter := &p.shares
-	if !p.isSlow || len(p.items) == 0 {
-		clear(meter.charges)
-		meter.periodStart = now
-		return
-	}
-	for i := range ordered {
-		meter.charges[ordered[i].Principal] += max(ordered[i].Cost, wire.GetUnitCount(ordered[i].Size))
-	}
-	if now-meter.periodStart < sharePeriod {
-		return
-	}
-	elapsed, total, balance := now-meter.periodStart, 0, 0
-	for _, charge := range meter.charges {
-		total += charge
-	}
-	// Slow machines cannot give ten floods their shares, and still leave room for the others.
-	share := max(min(int(shareRate*elapsed/time.Second), total/minShareCount), 1)
-	burst := int(time.Duration(share) * time.Second / elapsed)
-	maps.DeleteFunc(meter.excesses, func(name string, _ int) bool { return meter.charges[name] == 0 })
-	for name, charge := range meter.charges {
-		// A second's share is allowed on top, since a principal within its share also catches up after a delay.
-		excess := min(meter.excesses[name]+charge-share, burst+share)
-		if excess > 0 {
-			meter.excesses[name] = excess
-		} else {
-			delete(meter.excesses, name)
-		}
-		if excess > burst {
-			balance += charge
-		} else {
-			balance -= charge
-		}
-	}
-	for name, excess := range meter.excesses {
-		if author := p.principals[name]; author != nil && excess > burst && meter.charges[name] > share && balance > 0 {
-			p.halveWindow(now, author)
-		}
-	}
-	clear(meter.charges)
-	meter.periodStart = now
-}
-
-// DropIdlePrincipals frees the records that hold nothing.
+// DropIdlePrincipals frees the records of the principals that hold nothing and send little.
 func (p *Pool) DropIdlePrincipals() {
 	now := p.getNow()
-	maps.DeleteFunc(p.principals, func(_ string, known *principal) bool { return known.size == 0 && now >= known.throttledUntil })
+	maps.DeleteFunc(p.principals, func(_ string, known *principal) bool {
+		return known.size == 0 && !known.isThrottled(now) && known.committedHere.rate < baseSize
+	})
 }

@@ -152,7 +152,7 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 		return false
 	}
 	o.core.AddBlock(head, held.message.Time, held.arrival, built.Layer, built.Entries)
-	o.config.Pool.MarkBuilt(built.Layer.Ordered())
+	o.config.Pool.MarkBuilt(built.Layer.Ordered(), held.message.Height)
 	o.load.observeBlock(o.now, selection.CountPrincipals(), built.HasBacklog)
 	o.view.builder = builderState{
 		height: held.message.Height, hasBacklog: built.HasBacklog, isFull: built.IsFull,

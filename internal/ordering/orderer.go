@@ -252,7 +252,9 @@ func (o *Orderer) ObserveCommit(commit *consensus.Commit) {
 	}
 	o.acceptCuts()
 	latency := o.now - commit.ArrivalTimes[len(commit.ArrivalTimes)-1]
-	o.config.Pool.SetSlow(max(latency, o.commitLatency) > o.timing.UsualLate*2/5) // twice the time of an unloaded block
+	if latency > o.getCongestedLatency() {
+		o.config.Pool.MarkCongested(latency)
+	}
 	// A closed window prevents full blocks, and so hides an overload. Attackers can keep it closed by slow commits, but cannot raise T.
 	if o.config.Pool.IsWindowClosed() && o.timing.Late > o.timing.UsualLate {
 		o.config.Pool.MarkFull()
@@ -260,6 +262,14 @@ func (o *Orderer) ObserveCommit(commit *consensus.Commit) {
 	o.config.Pool.MarkCommitted(commit.Ordered, o.core.Tip().Height)
 	o.jobs.workTime, o.jobs.busySince = 0, o.now
 	o.view.timers.committedAt = o.now
+}
+
+// getCongestedLatency is twice the time from the cut to the commit of an unloaded block.
+func (o *Orderer) getCongestedLatency() time.Duration {
+	if o.timing.IsSingleSite {
+		return o.timing.UsualLate / 5
+	}
+	return o.timing.UsualLate * 2 / 5
 }
 
 // sendOrHandle is Send, also to this member itself.

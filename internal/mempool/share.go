@@ -1,0 +1,138 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// The builder is fair within each block, but floods would still take all the CPU time that is left, and every request would
+// wait behind their blocks. So each member replays the committed charges through a virtual fair queue, which serves the busiest
+// principals at a limited rate. All members read the same log, so in a congestion they throttle the same principals.
+const (
+	// The heavyCount busiest principals share a budget, which is at least what all the others use. It brings the council to
+	// targetUtilization of its rate in the congestion. That target then grows, or in a congestion decays, by targetDriftRate a second.
+	heavyCount        = 10
+	targetUtilization = 0.6
+	targetDriftRate   = 0.05
+	// No share is below minShareRate units a second, so Byzantine members that make commits slow cannot throttle a principal within that.
+	minShareRate = 350
+	// sharePeriod is the least time between two updates of the shares.
+	sharePeriod = 100 * time.Millisecond
+	// shareBurst is how far a principal may be ahead of its share, and the time over which rates are averaged.
+	shareBurst = 400 * time.Millisecond
+	// maxStall is the longest gap between commits that ten Byzantine leaders can cause.
+	maxStall = 5 * time.Second
+)
+
+// shareMeter is that queue. Its rates are in units a second.
+type shareMeter struct {
+	updatedAt time.Duration
+	// debts has each principal's committed units that the queue has yet to serve.
+	debts map[string]int
+	total rateMeter
+	// capacity is the highest total rate of the congestion, and targetRate the one that the shares aim at.
+	capacity, targetRate float64
+	// stall extends shareBurst after a gap between commits or a slow one, since a principal within its share then catches up too.
+	stall time.Duration
+	// Shares apply from a congestion until activeUntil, which each throttled principal extends. Otherwise a flood may use the spare capacity.
+	activeUntil time.Duration
+	// congestedLatency is the highest of MarkCongested since updatedAt.
+	congestedLatency time.Duration
+}
+
+// rateMeter is a moving average of units a second.
+type rateMeter struct {
+	rate float64
+	// periodTotal is not in rate yet.
+	periodTotal int
+}
+
+func (m *rateMeter) finishPeriod(elapsed time.Duration) {
+	m.rate = (m.rate*shareBurst.Seconds()/2 + float64(m.periodTotal)) / (shareBurst/2 + elapsed).Seconds()
+	m.periodTotal = 0
+}
+
+// MarkCongested records that a block took latency to commit, which is much longer than the network and the disks explain.
+func (p *Pool) MarkCongested(latency time.Duration) {
+	p.shares.congestedLatency = max(p.shares.congestedLatency, latency)
+}
+
+// chargeShare takes a committed input. isLocal reports that the pool held it.
+func (p *Pool) chargeShare(committed *state.Ordered, isLocal bool) {
+	charge := max(committed.Cost, wire.GetUnitCount(committed.Size))
+	p.shares.debts[committed.Principal] += charge
+	p.shares.total.periodTotal += charge
+	if author := p.principals[committed.Principal]; author != nil {
+		author.committed.periodTotal += charge
+		if isLocal {
+			author.committedHere.periodTotal += wire.GetUnitCount(committed.Size)
+		}
+	}
+}
+
+// updateShares follows each commit. No result depends on the order of the maps.
+func (p *Pool) updateShares(now time.Duration) {
+	meter := &p.shares
+	elapsed := now - meter.updatedAt
+	if elapsed < sharePeriod {
+		return
+	}
+	meter.finishPeriod(now)
+	share, maxDebt := meter.computeShare(elapsed), int(minShareRate*(shareBurst+meter.stall).Seconds())
+	for name, debt := range meter.debts {
+		if debt <= share {
+			delete(meter.debts, name)
+			continue
+		}
+		meter.debts[name] = min(debt-share, maxDebt+share)
+		if debt-share > maxDebt && now < meter.activeUntil {
+			p.throttle(now, p.findOrAddPrincipal(name))
+		}
+	}
+	for _, author := range p.principals {
+		author.updateAllowance(now, elapsed, float64(share)/elapsed.Seconds())
+		// A principal that the blocks cannot give even its share has no debt, but a queue.
+		if queued := author.size - author.batchedSize - author.inlineSize; queued > maxDebt+share && author.overdueSize > 0 && now < meter.activeUntil {
+			p.throttle(now, author)
+		}
+	}
+	p.shedPrincipals(now)
+}
+
+func (m *shareMeter) finishPeriod(now time.Duration) {
+	elapsed := now - m.updatedAt
+	drift := 1 + targetDriftRate*elapsed.Seconds()
+	m.total.finishPeriod(elapsed)
+	if now >= m.activeUntil {
+		m.capacity, m.targetRate = 0, 0
+	}
+	if m.congestedLatency > 0 {
+		m.targetRate, m.activeUntil = 0, now+throttleDuration
+	}
+	m.capacity = max(m.total.rate, m.capacity/drift)
+	m.targetRate = max(targetUtilization*m.capacity, m.targetRate*drift)
+	m.stall = max(m.stall-elapsed, min(max(elapsed-sharePeriod, m.congestedLatency), maxStall))
+	m.updatedAt, m.congestedLatency = now, 0
+}
+
+// computeShare returns the most that the queue serves of one principal's debt in elapsed. The heavy ones get max-min fair parts of their budget.
+func (m *shareMeter) computeShare(elapsed time.Duration) int {
+	var highest [heavyCount]int // in ascending order
+	otherTotal := 0
+	for _, debt := range m.debts {
+		otherTotal += min(debt, highest[0])
+		if debt > highest[0] {
+			highest[0] = debt
+			slices.Sort(highest[:])
+		}
+	}
+	budget, share := max(int(m.targetRate*elapsed.Seconds())-otherTotal, otherTotal), int(minShareRate*elapsed.Seconds())
+	for i, debt := range highest {
+		share = max(share, budget/(heavyCount-i))
+		budget -= debt
+	}
+	return share
+}
