@@ -8,9 +8,13 @@ import (
 
 // The leader copies inline inputs into its cut, which saves them the round trip of a batch. That only shortens the usual wait.
 
-// hasInlineRoom keeps a member's own inputs out of cuts, so that every member sees evidence against the leader.
-func (p *Pool) hasInlineRoom(added *item) bool {
-	return added.input.Request() != nil && p.unbuiltInlineSize+added.size <= wire.MaxInlineSize
+// mayInline keeps a member's own inputs out of cuts, so that every member sees evidence against the leader. Floods can raise
+// the total rate, so above inlineRate it still allows the light principals while their own rate is low.
+func (p *Pool) mayInline(now time.Duration, added *item, inlineRate float64) bool {
+	author := added.principal
+	hasBacklog := author.isThrottled(now) || author.overdueSize > 0 || author.size-author.inlineSize > baseSize/2
+	isLoadLow := p.shares.total.rate < inlineRate || p.GetLightRate() < inlineRate/2 && author.committed.rate < minShareRate
+	return isLoadLow && !hasBacklog && p.congestion.blockedAt == 0 && added.input.Request() != nil && p.unbuiltInlineSize+added.size <= wire.MaxInlineSize
 }
 
 func (p *Pool) addInline(added *item) {

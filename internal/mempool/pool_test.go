@@ -15,7 +15,11 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-const inlineTimeout = 80 * time.Millisecond
+const (
+	inlineTimeout = 80 * time.Millisecond
+	// These are values of Submit's inlineRate.
+	allowsInline, forbidsInline = 4000, 0
+)
 
 // harness is a Pool with its Host.
 type harness struct {
@@ -48,11 +52,11 @@ func (h *harness) newRequest(spec statetest.RequestSpec) *state.Input {
 	return h.council.NewRequest(spec)
 }
 
-func (h *harness) submitMany(count int, spec statetest.RequestSpec, mayInline bool) (inputs []*state.Input) {
+func (h *harness) submitMany(count int, spec statetest.RequestSpec, inlineRate float64) (inputs []*state.Input) {
 	h.t.Helper()
 	for range count {
 		inputs = append(inputs, h.newRequest(spec))
-		require.NoError(h.t, h.Submit(inputs[len(inputs)-1], mayInline))
+		require.NoError(h.t, h.Submit(inputs[len(inputs)-1], inlineRate))
 	}
 	return inputs
 }
@@ -69,13 +73,14 @@ func (h *harness) takeBatch() wire.Inputs {
 
 func listOrdered(inputs []*state.Input) (ordered []state.Ordered) {
 	for _, input := range inputs {
-		ordered = append(ordered, state.Ordered{Key: input.Key()})
+		ordered = append(ordered, state.Ordered{Key: input.Key(), Principal: input.Principal(), Size: len(input.Bytes())})
 	}
 	return ordered
 }
 
 func (h *harness) commit(inputs ...*state.Input) {
 	h.height++
+	h.MarkBuilt(listOrdered(inputs), h.height)
 	h.MarkCommitted(listOrdered(inputs), h.height)
 }
 
@@ -85,10 +90,10 @@ func holdsInput(inputs wire.Inputs, input *state.Input) bool {
 
 func TestInputGoesInlineOnceAndIsBatchedUnlessABlockOrdersIt(t *testing.T) {
 	h := newHarness(t)
-	inputs := h.submitMany(2, statetest.RequestSpec{}, true)
+	inputs := h.submitMany(2, statetest.RequestSpec{}, allowsInline)
 	require.Equal(t, "the inline inputs", len(h.TakeInline()), 2)
 	require.Equal(t, "the inline inputs of a second call", len(h.TakeInline()), 0)
-	h.MarkBuilt(listOrdered(inputs[:1]))
+	h.MarkBuilt(listOrdered(inputs[:1]), 1)
 	h.ExpireInline(inlineTimeout)
 	require.Equal(t, "the batched inputs before the timeout", len(h.takeBatch()), 0)
 	h.now += inlineTimeout
@@ -106,11 +111,11 @@ func TestInputGoesInlineOnceAndIsBatchedUnlessABlockOrdersIt(t *testing.T) {
 
 func TestPrincipalWithABacklogLeavesTheInlineRoomToOthers(t *testing.T) {
 	h := newHarness(t)
-	flood := h.submitMany(wire.MaxInlineSize+1, statetest.RequestSpec{}, true)
+	flood := h.submitMany(wire.MaxInlineSize+baseSize, statetest.RequestSpec{}, allowsInline)
 	require.Equal(t, "the inline inputs", len(h.TakeInline()), wire.MaxInlineSize)
 	h.commit(flood[:wire.MaxInlineSize]...)
-	h.submitMany(1, statetest.RequestSpec{}, true)
-	other := h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 1}, true)[0]
+	h.submitMany(1, statetest.RequestSpec{}, allowsInline)
+	other := h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 1}, allowsInline)[0]
 	if inline := h.TakeInline(); len(inline) != 1 || !holdsInput(inline, other) {
 		t.Errorf("%d inputs go inline, expected only that of the other principal", len(inline))
 	}
@@ -119,14 +124,14 @@ func TestPrincipalWithABacklogLeavesTheInlineRoomToOthers(t *testing.T) {
 func TestFloodsLeaveRoomInTheManifest(t *testing.T) {
 	h := newHarness(t)
 	for index := range 10 {
-		h.submitMany(50, statetest.RequestSpec{PrincipalIndex: index, PaddingSize: 6000}, false)
-		h.principals[fmt.Sprint("eng-", index)].window = wire.MaxBatchSize
+		h.submitMany(50, statetest.RequestSpec{PrincipalIndex: index, PaddingSize: 6000}, forbidsInline)
+		h.principals[fmt.Sprint("eng-", index)].committedHere.rate = 10_000
 	}
 	for h.takeBatch() != nil {
 	}
 	require.Equal(t, "HasQueue", h.HasQueue(), true)
-	other := h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 10}, false)[0]
-	urgent := h.submitMany(1, statetest.RequestSpec{IsUrgent: true}, false)[0]
+	other := h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 10}, forbidsInline)[0]
+	urgent := h.submitMany(1, statetest.RequestSpec{IsUrgent: true}, forbidsInline)[0]
 	if batch := h.takeBatch(); len(batch) != 2 || !holdsInput(batch[:1], urgent) || !holdsInput(batch, other) {
 		t.Errorf("the batch has %d inputs, expected the flooding principal's urgent one and then the other principal's", len(batch))
 	}
@@ -137,7 +142,7 @@ func TestOldestBatchMakesRoomOnceItHasHadABlock(t *testing.T) {
 	var inputs []*state.Input
 	for range wire.MaxBatchCount + 1 {
 		h.now++
-		inputs = append(inputs, h.submitMany(1, statetest.RequestSpec{}, false)...)
+		inputs = append(inputs, h.submitMany(1, statetest.RequestSpec{}, forbidsInline)...)
 		h.takeBatch()
 	}
 	require.Equal(t, "HasQueue before a commit", h.HasQueue(), true)
@@ -147,60 +152,37 @@ func TestOldestBatchMakesRoomOnceItHasHadABlock(t *testing.T) {
 	}
 }
 
-func TestWindowGrowsByCommitsAndShrinksOnlyIfBlocksPassOverIt(t *testing.T) {
+func TestBurstFillsBatchesUntilBlocksPassOverIt(t *testing.T) {
 	h := newHarness(t)
-	inputs := h.submitMany(30*initialWindow, statetest.RequestSpec{}, false)
-	require.Equal(t, "the first batch of a lone principal", len(h.takeBatch()), 10*initialWindow)
+	inputs := h.submitMany(2*wire.MaxBatchSize+1, statetest.RequestSpec{}, forbidsInline)
+	require.Equal(t, "the first batch of a lone principal", len(h.takeBatch()), wire.MaxBatchSize)
 	h.now += time.Minute
-	h.commit(inputs[:10*initialWindow]...)
-	require.Equal(t, "the batch after a stall and a commit", len(h.takeBatch()), 11*initialWindow)
+	require.Equal(t, "the batch after a stall", len(h.takeBatch()), wire.MaxBatchSize)
 	for range overdueBlockCount {
 		h.commit()
-		h.submitMany(1, statetest.RequestSpec{}, true)
 	}
-	h.commit()
-	require.Equal(t, "the window", h.principals["eng-0"].window, 11*initialWindow/2)
-	require.Equal(t, "the result of a further request", h.Submit(h.newRequest(statetest.RequestSpec{}), true), ErrBacklog)
-	h.submitMany(1, statetest.RequestSpec{IsUrgent: true}, true)
-	h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 1}, true)
-	require.Equal(t, "the refusals after one halving", len(h.refusals), 0)
-	h.now += sharePeriod
-	h.commit()
-	require.Equal(t, "what the principal holds after a second", h.principals["eng-0"].size, 11*initialWindow/2)
-	require.Equal(t, "the manifest must change", h.TakeShrinkage(), true)
-	h.now += throttleDuration
-	h.submitMany(1, statetest.RequestSpec{}, true)
+	other := h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 1}, forbidsInline)[0]
+	if batch := h.takeBatch(); len(batch) != 1 || !holdsInput(batch, other) {
+		t.Errorf("the batch has %d inputs, expected only that of the other principal", len(batch))
+	}
+	h.commit(inputs[:2*wire.MaxBatchSize]...)
+	require.Equal(t, "the batch once the blocks have caught up", len(h.takeBatch()), 1)
+	require.Equal(t, "the refusals", len(h.refusals), 0)
 }
 
-func TestSlowBlocksThrottleOnlyThePrincipalsThatFillThem(t *testing.T) {
+func TestTenFloodsStartWithSmallWindows(t *testing.T) {
 	h := newHarness(t)
-	h.submitMany(1, statetest.RequestSpec{}, false)
-	h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 1}, false)
-	for _, isSlow := range []bool{false, true} {
-		h.SetSlow(isSlow)
-		h.now += sharePeriod
-		h.MarkCommitted([]state.Ordered{{Principal: "eng-0", Cost: 500}, {Principal: "eng-1", Cost: 100}}, 1)
-		require.Equal(t, "the flood is throttled", h.principals["eng-0"].window < initialWindow, isSlow)
-		require.Equal(t, "the other principal's window", h.principals["eng-1"].window, initialWindow)
+	for index := range 10 {
+		h.submitMany(4*baseSize, statetest.RequestSpec{PrincipalIndex: index}, forbidsInline)
 	}
-}
-
-func TestQueueThatNoBatchDrainsIsShed(t *testing.T) {
-	h := newHarness(t)
-	h.submitMany(initialWindow+1, statetest.RequestSpec{}, false)
-	for range overdueCommitCount - 1 {
-		h.commit()
-	}
-	require.Equal(t, "the early refusals", len(h.refusals), 0)
-	h.commit()
-	require.Equal(t, "the inputs that remain", h.Len(), baseSize)
+	require.Equal(t, "the batch", len(h.takeBatch()), 10*baseSize)
 }
 
 func TestFullBlocksLimitTheBatchesAndThenThePool(t *testing.T) {
 	h := newHarness(t)
 	h.MarkFull()
 	for index := range 5 * minWindow {
-		h.submitMany(1, statetest.RequestSpec{PrincipalIndex: index % 200}, false)
+		h.submitMany(1, statetest.RequestSpec{PrincipalIndex: index % 200}, forbidsInline)
 	}
 	require.Equal(t, "the batch", len(h.takeBatch()), minWindow)
 	h.commit()
@@ -208,22 +190,22 @@ func TestFullBlocksLimitTheBatchesAndThenThePool(t *testing.T) {
 	h.now += windowTime
 	h.commit()
 	require.Equal(t, "the inputs that remain", h.Len(), 4*minWindow)
-	require.Equal(t, "the result of a further request", h.Submit(h.newRequest(statetest.RequestSpec{PrincipalIndex: 200}), true), ErrOverloaded)
-	h.submitMany(1, statetest.RequestSpec{IsUrgent: true}, true)
+	require.Equal(t, "the result of a further request", h.Submit(h.newRequest(statetest.RequestSpec{PrincipalIndex: 200}), allowsInline), ErrOverloaded)
+	h.submitMany(1, statetest.RequestSpec{IsUrgent: true}, allowsInline)
 	h.now += throttleDuration
-	h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 200}, true)
+	h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 200}, allowsInline)
 }
 
 func TestFloodsInAStallLeaveMemoryForOthers(t *testing.T) {
 	h := newHarness(t)
 	for index := range 10 {
-		for h.Submit(h.newRequest(statetest.RequestSpec{PrincipalIndex: index, PaddingSize: 30_000}), false) == nil {
+		for h.Submit(h.newRequest(statetest.RequestSpec{PrincipalIndex: index, PaddingSize: 30_000}), forbidsInline) == nil {
 		}
 	}
 	if h.size > maxPoolSize*6/10 {
 		t.Fatalf("the floods hold %d units, expected at most 60%% of %d", h.size, maxPoolSize)
 	}
-	h.submitMany(maxPrincipalSize, statetest.RequestSpec{PrincipalIndex: 10}, false)
+	h.submitMany(maxPrincipalSize, statetest.RequestSpec{PrincipalIndex: 10}, forbidsInline)
 }
 
 func TestInputThatTheStateNoLongerAllowsIsRefused(t *testing.T) {
@@ -233,7 +215,7 @@ func TestInputThatTheStateNoLongerAllowsIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			h.submitMany(1, statetest.RequestSpec{}, false)
+			h.submitMany(1, statetest.RequestSpec{}, forbidsInline)
 			h.takeBatch()
 			h.councilTime = h.councilTime.Add(2 * certificate.RequestWindow)
 			notice(h)

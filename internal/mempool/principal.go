@@ -109,6 +109,6 @@ func (p *Pool) getSpareWindow() int {
 func (p *Pool) DropIdlePrincipals() {
 	now := p.getNow()
 	maps.DeleteFunc(p.principals, func(_ string, known *principal) bool {
-		return known.size == 0 && !known.isThrottled(now) && known.committedHere.rate < baseSize
+		return known.size == 0 && !known.isThrottled(now) && known.committed.rate < baseSize
 	})
 }

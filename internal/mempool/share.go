@@ -32,7 +32,8 @@ type shareMeter struct {
 	updatedAt time.Duration
 	// debts has each principal's committed units that the queue has yet to serve.
 	debts map[string]int
-	total rateMeter
+	// light leaves out the heavyCount busiest principals.
+	total, light rateMeter
 	// capacity is the highest total rate of the congestion, and targetRate the one that the shares aim at.
 	capacity, targetRate float64
 	// stall extends shareBurst after a gap between commits or a slow one, since a principal within its share then catches up too.
@@ -59,6 +60,9 @@ func (m *rateMeter) finishPeriod(elapsed time.Duration) {
 func (p *Pool) MarkCongested(latency time.Duration) {
 	p.shares.congestedLatency = max(p.shares.congestedLatency, latency)
 }
+
+// GetLightRate returns the units a second that the council commits for all but its ten busiest principals.
+func (p *Pool) GetLightRate() float64 { return p.shares.light.rate }
 
 // chargeShare takes a committed input. isLocal reports that the pool held it.
 func (p *Pool) chargeShare(committed *state.Ordered, isLocal bool) {
@@ -129,6 +133,8 @@ func (m *shareMeter) computeShare(elapsed time.Duration) int {
 			slices.Sort(highest[:])
 		}
 	}
+	m.light.periodTotal = otherTotal
+	m.light.finishPeriod(elapsed)
 	budget, share := max(int(m.targetRate*elapsed.Seconds())-otherTotal, otherTotal), int(minShareRate*elapsed.Seconds())
 	for i, debt := range highest {
 		share = max(share, budget/(heavyCount-i))

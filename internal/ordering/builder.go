@@ -153,7 +153,9 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 	}
 	o.core.AddBlock(head, held.message.Time, held.arrival, built.Layer, built.Entries)
 	o.config.Pool.MarkBuilt(built.Layer.Ordered(), held.message.Height)
-	o.load.observeBlock(o.now, selection.CountPrincipals(), built.HasBacklog)
+	if built.HasBacklog {
+		o.busyUntil = o.now + busyDuration
+	}
 	o.view.builder = builderState{
 		height: held.message.Height, hasBacklog: built.HasBacklog, isFull: built.IsFull,
 		hasDeferredRejoin: selection.HasDeferredRejoin, hasDeferredRedemption: selection.HasDeferredRedemption,

@@ -14,8 +14,8 @@ const (
 	maxKindJobCount = 2
 	// MaxJobCount is the most jobs that a host has to queue.
 	MaxJobCount = 2 * maxKindJobCount
-	// minSplitCount is the number of inputs from which a selection is verified in two jobs.
-	minSplitCount = 128
+	// minSplitCount is the number of inputs from which a selection is verified in two jobs. A smaller batch costs up to twice as much for each signature.
+	minSplitCount = 512
 )
 
 // Job is the work on inputs that does not run on the consensus goroutine.

@@ -183,7 +183,9 @@ func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 	o.receiveCut(o.config.Self, cut)
 }
 
-// getCutInterval is at most a quarter of T, since the wait counts against the leader.
+// getMaxCutInterval is a small part of T, since the wait counts against the leader.
+func (o *Orderer) getMaxCutInterval() time.Duration { return o.timing.Late / 5 }
+
 func (o *Orderer) getCutInterval(isLone bool) time.Duration {
 	interval := max(minCutInterval, o.commitLatency/pipelineDepth)
 	if o.timing.IsSingleSite {
@@ -194,7 +196,7 @@ func (o *Orderer) getCutInterval(isLone bool) time.Duration {
 		}
 		interval = max(interval, o.commitLatency*2/3)
 	}
-	return min(interval, o.timing.Late/4)
+	return min(interval, o.getMaxCutInterval())
 }
 
 func (o *Orderer) getCutDeadline() time.Duration {

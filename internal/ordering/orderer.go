@@ -105,7 +105,7 @@ type Orderer struct {
 	// The rest describes the peers, the network and the workers, so it outlasts a view.
 	replies       [certificate.MaxMemberCount]budget
 	commitLatency time.Duration
-	load          loadMeter
+	busyUntil     time.Duration
 	jobs          jobState
 	failure       error
 }

@@ -16,13 +16,16 @@ const (
 	minBatchInterval = 50 * time.Millisecond
 	// batchUnitTime bounds the rate of its inputs, at 12,500 units a second.
 	batchUnitTime = 80 * time.Microsecond
+	// While maxUnnamedBatchCount batches are in no cut, an origin adds one in each T. So a stall does not use up its manifest.
+	maxUnnamedBatchCount = wire.MaxBatchCount / 2
 	// manifestBurst is how far ahead of those rates the manifests may arrive.
 	manifestBurst = 500 * time.Millisecond
-	// maxInlineRate is the number of principals with an input in a block, summed over a second, from which origins use only
-	// batches. The leader sends inline inputs to everyone, so they must stay few. Ten floods cannot reach it.
-	maxInlineRate = 6000
-	// loadPeriod is the time over which that rate is measured, and for which a backlog makes the council busy.
-	loadPeriod = 250 * time.Millisecond
+	// Every member handles every origin's manifests. Above the load at which inputs go inline, each origin with a batch adds originBatchInterval to the interval.
+	originBatchInterval = 4 * time.Millisecond
+	// maxInlineRate bounds the units a second that the leader sends inline to all its peers together.
+	maxInlineRate = 110_000
+	// busyDuration is for how long a backlog makes the council busy.
+	busyDuration = 250 * time.Millisecond
 )
 
 func getBatchInterval(size int) time.Duration {
@@ -38,43 +41,35 @@ type originState struct {
 	// verifiedAcks and unverifiedAcks are from distinct members.
 	verifiedAcks, unverifiedAcks []wire.MemberSignature
 	sentAt, nextBatchAt          time.Duration
-	// earliestBatchAt replaces nextBatchAt once the cuts have named every batch.
+	// earliestBatchAt replaces nextBatchAt once fewer than maxUnnamedBatchCount batches are in no cut.
 	earliestBatchAt time.Duration
 	// isBlocked reports that the pool had no room for a batch, which only a commit changes.
 	isBlocked bool
 }
 
-// loadMeter measures the load by the blocks that this member builds.
-type loadMeter struct {
-	periodEnd            time.Duration
-	count, previousCount int
-	backlogUntil         time.Duration
-}
-
-func (m *loadMeter) observeBlock(now time.Duration, principalCount int, hasBacklog bool) {
-	if now >= m.periodEnd+loadPeriod {
-		m.count = 0
-	}
-	if now >= m.periodEnd {
-		m.count, m.previousCount, m.periodEnd = 0, m.count, now+loadPeriod
-	}
-	m.count += principalCount
-	if hasBacklog {
-		m.backlogUntil = now + loadPeriod
-	}
-}
-
-func (m *loadMeter) isHigh(now time.Duration) bool {
-	return now < m.periodEnd+loadPeriod && time.Duration(max(m.count, m.previousCount))*time.Second > maxInlineRate*loadPeriod
-}
-
 // IsBusy reports that a recent block could not take all the inputs that its cut named.
-func (o *Orderer) IsBusy() bool { return o.now < o.load.backlogUntil }
+func (o *Orderer) IsBusy() bool { return o.now < o.busyUntil }
 
 // Submit admits an input whose signatures are verified. It is later committed, or refused through the pool's host.
 func (o *Orderer) Submit(input *state.Input) error {
 	o.readClock()
-	return o.config.Pool.Submit(input, !o.load.isHigh(o.now))
+	return o.config.Pool.Submit(input, o.getInlineRate())
+}
+
+func (o *Orderer) getInlineRate() float64 {
+	return maxInlineRate / float64(max(len(o.view.lanes)-1, 1))
+}
+
+// getLoadedBatchInterval returns what the number of active origins requires, or 0 at a load within that of the bounds.
+func (o *Orderer) getLoadedBatchInterval() (interval time.Duration) {
+	if last := o.view.cuts.accepted; last != nil && o.config.Pool.GetLightRate() > o.getInlineRate() {
+		for _, entry := range last.message.Entries {
+			if !entry.IsEmpty() {
+				interval += originBatchInterval
+			}
+		}
+	}
+	return interval
 }
 
 func (o *Orderer) sendInputs() {
@@ -82,7 +77,7 @@ func (o *Orderer) sendInputs() {
 		o.sendOrHandle(o.core.Leader(), &wire.Forward{Inputs: inputs})
 	}
 	own := &o.view.origin
-	if o.config.Pool.CountUnnamedBatches() == 0 {
+	if o.config.Pool.CountUnnamedBatches() < maxUnnamedBatchCount {
 		own.nextBatchAt = min(own.nextBatchAt, own.earliestBatchAt)
 	}
 	if o.view.laneByID[o.config.Self] == nil || o.now < own.nextBatchAt || own.manifest != nil && own.qc == nil {
@@ -105,7 +100,7 @@ func (o *Orderer) isManifestObsolete() bool {
 		entry := o.view.cuts.findEntry(o.config.Self)
 		isListed = !entry.IsEmpty()
 	}
-	return isListed && o.now-own.sentAt > 4*loadPeriod && len(o.config.Pool.ListBatches()) == 0
+	return isListed && o.now-own.sentAt > 4*busyDuration && len(o.config.Pool.ListBatches()) == 0
 }
 
 // sendManifest lists the pool's batches, of which added is new, or nil.
@@ -125,9 +120,9 @@ func (o *Orderer) sendManifest(added *wire.Batch) {
 	if !own.hasRoom(manifest, 1) { // the peers have none either, and would ignore the batch
 		added = nil
 	}
-	nextAt := o.now + getBatchInterval(own.getUnsentSize(manifest))
+	nextAt := o.now + max(getBatchInterval(own.getUnsentSize(manifest)), o.getLoadedBatchInterval())
 	o.view.origin = originState{manifest: manifest, hash: manifest.Hash(), sentAt: o.now, nextBatchAt: nextAt, earliestBatchAt: nextAt}
-	if o.config.Pool.CountUnnamedBatches() >= wire.MaxBatchCount/4 { // a stall must not use up the manifest
+	if o.config.Pool.CountUnnamedBatches() >= maxUnnamedBatchCount {
 		o.view.origin.nextBatchAt = o.now + o.timing.Late
 	}
 	o.host.Broadcast(manifest)

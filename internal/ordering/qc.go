@@ -24,6 +24,9 @@ func (o *Orderer) receiveManifestQC(from certificate.MemberID, qc *wire.Manifest
 	if from == o.config.Self {
 		held.qc = qc
 	}
+	if leader := &o.view.leader; from != qc.Origin && held.qc == nil && len(held.offers) == 0 { // a follower is timing the leader on it
+		leader.nextCutAt = min(leader.nextCutAt, leader.lastAt+minCutInterval)
+	}
 	if held.qc == nil && !slices.ContainsFunc(held.offers, func(other offer) bool { return other.sender == from }) {
 		held.offers = append(held.offers, offer{from, qc})
 	}

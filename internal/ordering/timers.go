@@ -113,11 +113,13 @@ func (o *Orderer) remindLeader() {
 	since, _ := o.findOwedCut()
 	isOwed := o.getOwedTime(since, o.now) >= reminderDelay
 	for held := range o.iterateUnnamed {
-		if o.getOwedTime(held.certifiedAt, o.now) < reminderDelay {
-			continue
+		// Until a cut has left the manifest out, the leader may just be waiting for its next one. All followers would then send it every QC.
+		forwardDelay := reminderDelay + o.getMaxCutInterval()
+		if last := o.view.cuts.accepted; last == nil || last.arrival.Monotonic > held.certifiedAt+o.timing.Delay {
+			forwardDelay = reminderDelay
 		}
-		if !held.isForwarded {
-			o.forwardQC(held, reminderDelay)
+		if !held.isForwarded && o.getOwedTime(held.certifiedAt, o.now) >= forwardDelay {
+			o.forwardQC(held, reminderDelay+o.getMaxCutInterval())
 		}
 		isOwed = isOwed || held.isForwarded
 	}
@@ -131,14 +133,14 @@ func (o *Orderer) remindLeader() {
 	o.host.Send(o.core.Leader(), &wire.CutRequest{ViewID: o.view.id, AboveHeight: o.getCutHeight(), DemandedHeight: timers.demandedHeight})
 }
 
-func (o *Orderer) forwardQC(held *heldManifest, reminderDelay time.Duration) {
+func (o *Orderer) forwardQC(held *heldManifest, maxDelay time.Duration) {
 	qc := o.findQC(held)
 	if qc == nil {
 		held.certifiedAt = 0
 		return
 	}
 	// The origin may have kept the QC from the leader for as long as the window was full.
-	held.isForwarded, held.certifiedAt = true, max(held.certifiedAt, o.now-reminderDelay-peers.TickInterval)
+	held.isForwarded, held.certifiedAt = true, max(held.certifiedAt, o.now-maxDelay-peers.TickInterval)
 	o.sendOrHandle(o.core.Leader(), qc)
 }
 

@@ -40,6 +40,25 @@ func TestLeaderIsTimedOnAQCThatItHasBeenSent(t *testing.T) {
 	require.Equal(t, "the block's entries", len(h.blocks[2].Entries), 1)
 }
 
+// Under load the leader waits between cuts. If all followers then forwarded every QC, that would overload it.
+func TestQCIsForwardedOnlyOnceACutHasLeftItOutOrIsOverdue(t *testing.T) {
+	for name, hasCut := range map[string]bool{"no cut": false, "a cut without it": true} {
+		t.Run(name, func(t *testing.T) {
+			h := startFollower(t)
+			h.spread(2, 1, h.makeInputs(1))
+			h.runFor(2 * delay)
+			require.Equal(t, "the QCs sent within the leader's interval", len(takeSent[*wire.ManifestQC](h, 0)), 0)
+			if hasCut {
+				h.sendCut()
+				h.runFor(peers.TickInterval)
+			} else {
+				h.runFor(delay)
+			}
+			require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)
+		})
+	}
+}
+
 func TestInvalidQCStartsNoTimer(t *testing.T) {
 	h := startFollower(t)
 	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
@@ -175,7 +194,7 @@ func TestRejoinIsDeferredOnlyInAYoungView(t *testing.T) {
 func TestNewConnectionToTheLeaderCarriesTheTimedQCs(t *testing.T) {
 	h := startFollower(t)
 	h.spread(2, 1, h.makeInputs(1))
-	h.runFor(2 * delay)
+	h.runFor(late / 2)
 	h.sent = nil
 	h.ResendToLeader()
 	require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)

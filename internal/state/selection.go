@@ -67,9 +67,6 @@ type Selection struct {
 // IsFull reports that the principals have more within baseCharge than the block can take.
 func (s *Selection) IsFull() bool { return s.isFull }
 
-// CountPrincipals returns the number of principals with an input in the selection.
-func (s *Selection) CountPrincipals() int { return len(s.queues) }
-
 // SelectionWork counts the steps of one Select: the runs of its sources, and its checks of a candidate.
 type SelectionWork struct{ RunCount, CheckCount int }
 

@@ -169,7 +169,7 @@ func TestDraftDefersRejoinsAndRedemptions(t *testing.T) {
 	draft := h.makeDraft(parseSource(h.newRejoin(1, 1), h.sign("ann", h.newUse(certificate.RequestRedeem, approval))))
 	draft.DefersRejoins, draft.DefersRedemptions = true, true
 	selection := h.leader.Select(nil, draft)
-	if selection.CountPrincipals() != 0 || !selection.HasDeferredRejoin || !selection.HasDeferredRedemption {
+	if len(selection.queues) != 0 || !selection.HasDeferredRejoin || !selection.HasDeferredRedemption {
 		t.Fatalf("the selection is %+v, expected two deferred inputs and no other", selection)
 	}
 	draft.DefersRejoins, draft.DefersRedemptions = false, false
