@@ -19,8 +19,10 @@ const (
 // principal is what the pool holds of one author.
 type principal struct {
 	// size is that of all its items. The others are parts of it.
-	size, reservedSize, inlineSize, batchedSize, overdueSize int
-	// committed measures its charges from all origins, and committedHere the size of those that this pool held.
+	size, inlineSize, batchedSize, overdueSize int
+	// charge is that of all its items, and reservedCharge that of the reserved ones.
+	charge, reservedCharge int
+	// committed measures its charges from all origins, and committedHere those that this pool held.
 	committed, committedHere rateMeter
 
 	throttledUntil time.Duration
@@ -65,21 +67,21 @@ func (p *principal) refill(now time.Duration) {
 // chargeCredit reports whether the principal of added may submit it. One that holds nothing always may, so that it can move to another origin.
 func (p *Pool) chargeCredit(now time.Duration, added *item) bool {
 	author := added.principal
-	if !author.isThrottled(now) || added.isExempt(added.size) {
+	if !author.isThrottled(now) || added.isExempt(added.charge) {
 		return true
 	}
 	author.refill(now)
-	if author.size > 0 && (author.credit <= 0 || author.size > author.getBurstSize()) {
+	if author.size > 0 && (author.credit <= 0 || author.charge > author.getBurstSize()) {
 		p.throttle(now, author)
 		return false
 	}
-	author.credit = max(author.credit, 0) - float64(added.size)
+	author.credit = max(author.credit, 0) - float64(added.charge)
 	return true
 }
 
-// isExempt reports one of the few reserved inputs that the principal's backlog must not keep out. added is 0 if the pool holds the item, and otherwise its size.
+// isExempt reports one of the few reserved inputs that the principal's backlog must not keep out. added is 0 if the pool holds the item, and otherwise its charge.
 func (i *item) isExempt(added int) bool {
-	return i.input.Request() == nil || i.isReserved && i.principal.reservedSize+added <= max(baseSize, i.size)
+	return i.input.Request() == nil || i.isReserved && i.principal.reservedCharge+added <= max(baseSize, i.charge)
 }
 
 // shedPrincipals refuses the newest inputs of each throttled principal that holds over twice its burst, down to that.
@@ -88,7 +90,7 @@ func (p *Pool) shedPrincipals(now time.Duration) {
 		newest, _ := element.Value.(*item)
 		element = element.Prev()
 		author := newest.principal
-		if author.isThrottled(now) && author.size > max(2*author.getBurstSize(), newest.size) && !newest.isBuilt && !newest.isExempt(0) {
+		if author.isThrottled(now) && author.charge > max(2*author.getBurstSize(), newest.charge) && !newest.isBuilt && !newest.isExempt(0) {
 			p.refuseItem(newest, ErrBacklog)
 		}
 	}

@@ -72,7 +72,7 @@ func (p *Pool) chargeShare(committed *state.Ordered, isLocal bool) {
 	if author := p.principals[committed.Principal]; author != nil {
 		author.committed.periodTotal += charge
 		if isLocal {
-			author.committedHere.periodTotal += wire.GetUnitCount(committed.Size)
+			author.committedHere.periodTotal += charge
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (p *Pool) updateShares(now time.Duration) {
 		return
 	}
 	meter.finishPeriod(now)
-	share, maxDebt := meter.computeShare(elapsed), int(minShareRate*(shareBurst+meter.stall).Seconds())
+	share, maxDebt := meter.computeShare(elapsed), int(minShareRate*(shareBurst/2+meter.stall).Seconds())
 	for name, debt := range meter.debts {
 		if debt <= share {
 			delete(meter.debts, name)
@@ -96,10 +96,11 @@ func (p *Pool) updateShares(now time.Duration) {
 			p.throttle(now, p.findOrAddPrincipal(name))
 		}
 	}
+	shareRate := float64(share) / elapsed.Seconds()
 	for _, author := range p.principals {
-		author.updateAllowance(now, elapsed, float64(share)/elapsed.Seconds())
+		author.updateAllowance(now, elapsed, shareRate)
 		// A principal that the blocks cannot give even its share has no debt, but a queue.
-		if queued := author.size - author.batchedSize - author.inlineSize; queued > maxDebt+share && author.overdueSize > 0 && now < meter.activeUntil {
+		if author.charge > maxDebt+int(shareRate*shareBurst.Seconds()) && author.overdueSize > 0 && now < meter.activeUntil {
 			p.throttle(now, author)
 		}
 	}
