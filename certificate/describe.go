@@ -16,6 +16,7 @@ var acceptanceDescriptions = map[RequestKind]string{
 	RequestRevoke:     "the approval was revoked",
 	RequestGovernance: "the change took effect",
 	RequestEvidence:   "the evidence was recorded",
+	RequestResult:     "the result was recorded",
 }
 
 // citationNouns name the request that a policy has denied, which a reader would otherwise take for the cited one.
@@ -23,6 +24,9 @@ var citationNouns = map[RequestKind]string{RequestReview: "review", RequestRedee
 
 // DescribeReason returns a lower-case sentence that explains the outcome of an entry with a request.
 func (e *Entry) DescribeReason() string {
+	if e.AwaitsResult() {
+		return "the approval was redeemed, and the redeemer is to report the result"
+	}
 	if e.Decision.Outcome == OutcomeAccepted && e.Request.IsFleetUse() && e.Request.Resource != "" {
 		return "for this resource, " + acceptanceDescriptions[e.Request.Kind]
 	}

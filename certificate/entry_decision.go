@@ -86,6 +86,8 @@ const (
 	ReasonAlreadyConvicted
 	ReasonStaleProposal
 	ReasonResourceNotApproved
+	ReasonNoOpenAttempt
+	ReasonNotRedeemer
 )
 
 var reasonTexts = [...]struct{ name, description string }{
@@ -122,6 +124,8 @@ var reasonTexts = [...]struct{ name, description string }{
 	ReasonAlreadyConvicted:     {"already_convicted", "the log already holds evidence against this key"},
 	ReasonStaleProposal:        {"stale_proposal", "what the proposal replaces has changed since it was made, or the rules version has; propose it again"},
 	ReasonResourceNotApproved:  {"resource_not_approved", "the fleet approval does not name this resource"},
+	ReasonNoOpenAttempt:        {"no_open_attempt", "no redemption at this index awaits a result: it announced none, has one already, or is too old"},
+	ReasonNotRedeemer:          {"not_redeemer", "the redemption at this index is another principal's, or of another approval or resource"},
 }
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }
@@ -189,11 +193,14 @@ type Requirement struct {
 type Decision struct {
 	Outcome Outcome `json:"outcome"`
 	Reason  Reason  `json:"reason"`
+	// Attempts is, for an approval, the number of redemptions that it allows for each resource if all but the
+	// last fail, or 0 for one. For an accepted result it is the number of those that are left. It needs Rules5.
+	Attempts uint8 `json:"attempts,omitzero"`
 	// Effects is empty unless the outcome is OutcomeApproved. For a fleet it is a
 	// summary: the Key of a quota is its policy ID, and any other Key is FleetEffectKey.
 	Effects []Effect `json:"effects,omitempty"`
 	// ValiditySeconds runs from the entry's time: the use window of an approval,
-	// or the review period of a pending request.
+	// the review period of a pending request, or the ResultPeriod of a redemption.
 	ValiditySeconds uint32 `json:"validity_seconds,omitzero"`
 	// PolicyDigest is the SHA-256 hash of the policy text in force.
 	PolicyDigest Hash `json:"policy_digest"`
@@ -222,8 +229,9 @@ func (d *Decision) appendTo(out []byte) []byte {
 		out = bigEndian.AppendUint32(append(out, effect.Key...), effect.Seconds)
 	}
 	out = append(bigEndian.AppendUint32(out, d.ValiditySeconds), d.PolicyDigest[:]...)
-	out = append(appendNames(out, d.PolicyIDs), byte(len(d.Requirements)))
-	for _, requirement := range d.Requirements {
+	requirements := d.listEncodedRequirements()
+	out = append(appendNames(out, d.PolicyIDs), byte(len(requirements)))
+	for _, requirement := range requirements {
 		out = append(appendString8(out, requirement.Role), requirement.Count)
 	}
 	return bigEndian.AppendUint64(appendNames(out, d.Reviewers), d.RelatedIndex)
@@ -243,13 +251,15 @@ func appendNames(out []byte, names []string) []byte {
 
 // Read is the inverse of Write.
 func (d *Decision) Read(input *cryptobyte.String) bool {
-	return codec.ReadByte(input, &d.Outcome) && isEnumKnown(outcomeNames, d.Outcome) &&
+	ok := codec.ReadByte(input, &d.Outcome) && isEnumKnown(outcomeNames, d.Outcome) &&
 		codec.ReadByte(input, &d.Reason) && d.Reason.isKnown() &&
 		codec.ReadList8(input, &d.Effects, MaxEffectCount, (*Effect).read) &&
 		input.ReadUint32(&d.ValiditySeconds) && input.CopyBytes(d.PolicyDigest[:]) &&
 		codec.ReadList8(input, &d.PolicyIDs, MaxPolicyIDCount, readName) &&
 		codec.ReadList8(input, &d.Requirements, MaxReviewerCount, (*Requirement).read) &&
 		codec.ReadList8(input, &d.Reviewers, MaxReviewerCount, readName) && input.ReadUint64(&d.RelatedIndex)
+	d.cutTerms()
+	return ok
 }
 
 func (e *Effect) read(input *cryptobyte.String) bool {

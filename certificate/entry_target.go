@@ -29,8 +29,16 @@ func (s *EntrySummary) PeekCitation() (citation Citation, ok bool) {
 }
 
 func (s *EntrySummary) skipToTarget() (request cryptobyte.String, ok bool) {
-	var justification cryptobyte.String
-	request = s.Request
-	ok = s.RequestKind.HasTarget() && request.Skip(1+1+len(s.ID)+1+len(s.Principal)+4+1) && request.ReadUint16LengthPrefixed(&justification)
+	if !s.RequestKind.HasTarget() {
+		return nil, false
+	}
+	_, request, ok = s.cutJustification()
 	return request, ok
+}
+
+// cutJustification also returns the rest of the entry's request.
+func (s *EntrySummary) cutJustification() (justification, rest cryptobyte.String, ok bool) {
+	rest = s.Request
+	ok = rest.Skip(1+1+len(s.ID)+1+len(s.Principal)+4+1) && rest.ReadUint16LengthPrefixed(&justification)
+	return justification, rest, ok
 }

@@ -146,7 +146,21 @@ func listValidEntries(t testing.TB) []entryVector {
 	add("fleet redemption", newExampleEntry(use, accepted))
 	use.Resource = "rtu/west"
 	add("fleet redemption of another resource", newExampleEntry(use, certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonResourceNotApproved}))
+	retriable := newExampleApproval()
+	retriable.Decision.Attempts = 3
+	add("approval with attempts", retriable)
+	awaiting, failed := accepted, accepted
+	awaiting.ValiditySeconds, failed.Attempts = uint32(certificate.ResultPeriod.Seconds()), 2
+	add("redemption that announces a result", newExampleEntry(
+		certificate.Request{Kind: certificate.RequestRedeem, Target: target, Certificate: citation.Encode(), Justification: certificate.ResultAnnouncement}, awaiting))
+	add("failure that leaves attempts", newExampleResult(failed))
+	add("result of another principal", newExampleResult(certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonNotRedeemer}))
 	return vectors
+}
+
+func newExampleResult(decision certificate.Decision) *certificate.Entry {
+	report := certificate.ResultReport{RedemptionIndex: 8, ExitCode: -2}
+	return newExampleEntry(*require.Value(certificate.NewResultRequest(newExampleApproval().Request, "", report)), decision)
 }
 
 func newExampleFleet(resources ...string) *certificate.Entry {
@@ -198,7 +212,7 @@ func listInvalidEntries() (vectors []entryVector) {
 	setByte("time above 2^63", 2, 0x80)
 	setByte("request version 2 with a single resource", exampleEntryOffset, 2)
 	setByte("request version 3", exampleEntryOffset, 3)
-	setByte("request kind 9", exampleEntryOffset+1, 9)
+	setByte("request kind 11", exampleEntryOffset+1, 11)
 	setByte("unknown flag", bytes.Index(valid, []byte("eng-0000"))+8+4, 4)
 	setByte("context type 6", bytes.Index(valid, []byte("percent"))+7, 6)
 	setByte("field name not UTF-8", bytes.Index(valid, []byte("percent")), 0xff)
@@ -223,6 +237,11 @@ func listInvalidEntries() (vectors []entryVector) {
 		e.Request.Target, e.Request.Kind, e.Request.Resource = e.Request.AsTarget(), certificate.RequestRedeem, ""
 		e.Decision.Outcome = certificate.OutcomeAccepted
 	})
+	result := newExampleResult(certificate.Decision{Outcome: certificate.OutcomeAccepted, Reason: certificate.ReasonPermitted})
+	add("result of version 2", slices.Replace(result.Encode(), exampleEntryOffset, exampleEntryOffset+1, 2))
+	add("result whose succeeded is 2", bytes.Replace(result.Encode(), []byte("\x00\xff\xff\xff\xfe"), []byte("\x02\xff\xff\xff\xfe"), 1))
+	result.Request.Resource = ""
+	add("result without a resource", result.Encode())
 	twoFields := newExampleApproval()
 	twoFields.Request.Context = require.Value(certificate.NewContext(map[string]any{"field1": true, "field2": true}))
 	add("repeated field name", bytes.Replace(twoFields.Encode(), []byte("field2"), []byte("field1"), 1))

@@ -44,9 +44,11 @@ const (
 	RequestUpload
 	// RequestEvidence submits Payload, which is the result of Evidence.Encode.
 	RequestEvidence
+	// RequestResult gives the Report of the principal's own redemption of Target, for Action on Resource. It needs Rules5.
+	RequestResult
 )
 
-var requestKindNames = []string{"", "action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence"}
+var requestKindNames = []string{"", "action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence", "result"}
 
 func (k RequestKind) String() string { return formatEnum(requestKindNames, k) }
 
@@ -54,7 +56,9 @@ func (k RequestKind) String() string { return formatEnum(requestKindNames, k) }
 func (k RequestKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
 // HasTarget reports whether requests of this kind cite another request.
-func (k RequestKind) HasTarget() bool { return k >= RequestReview && k <= RequestRevoke }
+func (k RequestKind) HasTarget() bool {
+	return k >= RequestReview && k <= RequestRevoke || k == RequestResult
+}
 
 // IsUse reports whether requests of this kind redeem or revoke an approval.
 func (k RequestKind) IsUse() bool { return k == RequestRedeem || k == RequestRevoke }
@@ -97,7 +101,8 @@ type Request struct {
 	Target  Target `json:"target,omitzero"`
 	Approve bool   `json:"approve,omitzero"`
 	// Certificate is an encoded certificate or, from Rules5, a Citation. Rules1 refuses one with transitions, and Rules2 ignores them.
-	Certificate []byte `json:"-"`
+	Certificate []byte        `json:"-"`
+	Report      *ResultReport `json:"report,omitzero"`
 
 	Payload []byte `json:"payload,omitempty"`
 	Parts   []Hash `json:"parts,omitempty"`
@@ -171,7 +176,7 @@ func (r *Request) Encode() []byte {
 
 // estimateSize returns an upper bound of the encoded size.
 func (r *Request) estimateSize() int {
-	const fixedSize = 1 + 1 + 16 + 1 + 4 + 1 + 2 + (1 + 16 + 32 + 2) + 8 + 64
+	const fixedSize = 1 + 1 + 16 + 1 + 4 + 1 + 2 + (1 + 16 + 32 + 2) + 14 + 64
 	return fixedSize + len(r.Principal) + len(r.Justification) + len(r.Action) + len(r.Resource) + len(r.Context.encoded) +
 		len(r.Resources.encoded) + len(r.Target.Principal) + len(r.Certificate) + len(r.Payload) + len(r.Parts)*len(Hash{}) + r.Assertion.getEncodedSize()
 }
@@ -221,6 +226,10 @@ func (r *Request) writeUnsigned(builder *cryptobyte.Builder) {
 		} else {
 			codec.AddBytes16(builder, r.Certificate)
 		}
+	case RequestResult:
+		codec.AddString8(builder, r.Action)
+		codec.AddString8(builder, r.Resource)
+		r.Report.write(builder)
 	case RequestGovernance:
 		codec.AddBytes16(builder, r.Payload)
 		codec.AddHashes(builder, r.Parts)
@@ -301,6 +310,9 @@ func (r *Request) readBody(input *cryptobyte.String, isFleet bool) bool {
 			return codec.ReadString8(input, &r.Action) && codec.ReadString8(input, &r.Resource)
 		}
 		return codec.ReadBytes16(input, &r.Certificate)
+	case RequestResult:
+		r.Report = new(ResultReport)
+		return codec.ReadString8(input, &r.Action) && codec.ReadString8(input, &r.Resource) && r.Report.read(input)
 	case RequestGovernance:
 		return codec.ReadBytes16(input, &r.Payload) &&
 			codec.ReadHashes(input, &r.Parts, MaxPartCount)

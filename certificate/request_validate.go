@@ -104,6 +104,8 @@ func (r *Request) validateBody() error {
 		return errors.New("only an action without a single resource can have a set of resources")
 	case r.Kind == RequestAction:
 		return errors.Join(validateLabel("action", r.Action, MaxActionSize), ValidateResource(r.Resource))
+	case r.Kind == RequestResult:
+		return r.validateResult()
 	case r.IsFleetUse():
 		return errors.Join(r.validateTarget(), r.validateFleetUse())
 	case r.Kind.HasCertificate() && len(r.Certificate) == 0:

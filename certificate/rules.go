@@ -42,5 +42,7 @@ func ReadinessStatement(membership *Membership, version RulesVersion) Statement 
 	return Statement{Kind: KindReadiness, Height: uint64(version), Hash: membership.Hash()}
 }
 
-// NeedsRules5 reports whether r has a field that the releases before Rules5 cannot parse.
-func (r *Request) NeedsRules5() bool { return r.Assertion != nil || r.NotBefore != 0 }
+// NeedsRules5 reports whether r has a kind or a field that the releases before Rules5 cannot parse.
+func (r *Request) NeedsRules5() bool {
+	return r.Assertion != nil || r.NotBefore != 0 || r.Kind > RequestEvidence
+}

@@ -37,6 +37,7 @@ const (
 
 // FleetUse has the sorted lists Redeemed, Revoked and Unused of a fleet's resources, their
 // lengths RedeemedCount, RevokedCount and UnusedCount, and the list Blocked of the unused ones under a lease.
+// SucceededCount, FailedCount and UnreportedCount divide the redeemed ones. Failures and Unreported list the last two kinds.
 type FleetUse = describe.FleetUse
 
 // History is what the log holds about one request. Each entry is verified, and no Byzantine
@@ -44,13 +45,15 @@ type FleetUse = describe.FleetUse
 // can be used at any moment after that, so only a redemption proves that it was unused.
 type History struct {
 	// Entries holds, in log order, the request's own entries and its accepted
-	// reviews, cancellation, redemption and revocation. It leaves out the uses of
+	// reviews, cancellation, redemptions, results and revocation. It leaves out the uses and results of
 	// single resources of a fleet.
 	Entries []*Result
 	// Current is the decision, or else the pending entry.
 	Current *Result
 	// Use is empty unless Current is an approval.
 	Use Use
+	// Result is nil unless Current is an approval that has been redeemed. For a fleet, f + 1 members agree on it.
+	Result *ActionResult
 	// Operation is nil unless Current is an approval that changed a lease or a freeze. f + 1 members agree on its state.
 	Operation *Operation
 	// Fleet is nil unless Current approves a fleet. UsedResourceCount is the number of
@@ -68,15 +71,17 @@ type History struct {
 	Remaining    []certificate.Requirement
 	AwaitsSigner bool
 
-	// isUseOpen means that the approval has an unused resource, and has not expired.
+	// isUseOpen means that the approval has an unused resource or an attempt left, and has not expired.
 	isUseOpen bool
+	// awaitsResult means that a redemption can still get a result.
+	awaitsResult bool
 	// uncountedReviews is keyed by those whose review of a pending request does not count now. f + 1 members agree on it.
 	uncountedReviews map[string]*Cause
 }
 
 // IsFinal reports whether the history can no longer change.
 func (h *History) IsFinal() bool {
-	return !h.Current.IsPending() && !h.isUseOpen && !h.Operation.IsActive()
+	return !h.Current.IsPending() && !h.isUseOpen && !h.awaitsResult && !h.Operation.IsActive()
 }
 
 // FormatRemaining names the reviewers that a pending request still needs. It is empty for any other request,
@@ -240,7 +245,7 @@ func (a historyAnswer) isFinal(batch []*Result) bool {
 }
 
 func (c *Client) fetchHistories(ctx context.Context, signer Signer, e *endpoint, batch []*Result, fleetEndIndex uint64) (historyAnswer, error) {
-	answer, message := historyAnswer{entries: map[certificate.RequestKey][]*Result{}}, &bulwarkv1.GetHistoryRequest{FleetEndIndex: fleetEndIndex}
+	answer, message := historyAnswer{entries: map[certificate.RequestKey][]*Result{}}, &bulwarkv1.GetHistoryRequest{FleetEndIndex: fleetEndIndex, IncludesRules5Requests: true}
 	for _, result := range batch {
 		message.Indexes = append(message.Indexes, result.Certificate.Index)
 		answer.entries[result.Entry.Request.Key()] = nil
@@ -280,7 +285,7 @@ func (a historyAnswer) checkResourceStates(batch []*Result) error {
 		request := known.Entry.Request
 		isApproved := known.Entry.IsApproval() || slices.ContainsFunc(a.entries[request.Key()], func(result *Result) bool { return result.Entry.IsApproval() })
 		if isApproved && request.IsFleet() && a.progress[i].GetIsReadable() {
-			if err := describe.NewStatus(request, nil).SetStates(a.progress[i].GetResourceStates()); err != nil {
+			if err := setFleetStates(describe.NewStatus(request, nil), a.progress[i]); err != nil {
 				return fmt.Errorf("the fleet at index %d: %w", known.Certificate.Index, err)
 			}
 		} else if count := len(a.progress[i].GetResourceStates()); count > 0 {
@@ -318,7 +323,10 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 	key, byIndex := known.Entry.Request.Key(), map[uint64]*Result{}
 	for _, answer := range answers {
 		for _, result := range answer.entries[key] {
-			byIndex[result.Certificate.Index] = result
+			// No honest member sends the result of a fleet's resource.
+			if result.Entry.Request.Kind != certificate.RequestResult || !known.Entry.Request.IsFleet() {
+				byIndex[result.Certificate.Index] = result
+			}
 		}
 	}
 	byIndex[known.Certificate.Index] = known

@@ -37,6 +37,9 @@ func (h *History) DescribeStatus() (status, sentence string) {
 	if spent := describe.FormatUse(h.Use, h.Fleet); spent != "" {
 		status, sentence = strings.ReplaceAll(string(h.Use), "_", " "), spent
 	}
+	if h.Result.HasFailed() {
+		status, sentence = describe.FormatFailure(h.Result, h.Fleet)
+	}
 	switch {
 	case h.Operation != nil: // whatever prevents a redemption does not end it
 		return cmp.Or(h.Operation.FormatState(), status), h.Operation.Describe(entry.Request, h.Use)
@@ -79,20 +82,26 @@ func (h *History) ExplainUncountedReview(review *Result) *Cause {
 func (h *History) setUse(progress *bulwarkv1.Progress) {
 	request := h.Current.Entry.Request
 	h.Operation = describe.NewOperation(h.Current.Entry)
-	status := describe.NewStatus(request, nil)
+	status := describe.NewApprovalStatus(h.Current.Entry, nil)
+	status.IsResultPeriodOver = progress.GetIsResultPeriodOver()
 	status.IsExpired, status.HasOperation = progress.GetIsExpired(), h.Operation != nil
 	if request.IsFleet() {
-		_ = status.SetStates(progress.GetResourceStates()) // there are none if an honest member has not seen the approval yet
+		_ = setFleetStates(status, progress) // there are none if an honest member has not seen the approval yet
 		status.SetBlocked(progress.GetBlockedResources())
 	} else {
-		for _, use := range h.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
-			status.Apply(use.Entry.Request)
+		for _, use := range h.ListCitations(certificate.RequestRedeem, certificate.RequestResult, certificate.RequestRevoke) {
+			status.Apply(use.Entry)
 		}
 	}
 	h.Use, h.Fleet, h.UsedResourceCount, h.isUseOpen = status.GetUse(), status.GetFleetUse(), status.CountSingleUses(), status.IsOpen()
+	h.Result, h.awaitsResult = status.GetResult(), status.AwaitsResult()
 	if h.Operation.IsLasting() && (status.IsExpired || progress.ActiveResourceCount != nil) {
 		h.Operation.SetActiveCount(int(progress.GetActiveResourceCount()))
 	}
+}
+
+func setFleetStates(status *describe.Status, progress *bulwarkv1.Progress) error {
+	return cmp.Or(status.SetStates(progress.GetResourceStates()), status.SetAttempts(progress.GetAttemptStates(), progress.GetAttemptsLeft(), progress.GetExitCodes()))
 }
 
 // setReviewProgress sets what progress says about the pending request Current.

@@ -146,7 +146,7 @@ func (c *Client) SubmitEvidence(ctx context.Context, signer Signer, evidence *ce
 }
 
 // Redeem uses an approval once. Of all redemptions, at most one has the outcome
-// certificate.OutcomeAccepted. A zero id is replaced by a new one; repeating an
+// certificate.OutcomeAccepted, besides one after each failure that leaves an attempt. A zero id is replaced by a new one; repeating an
 // id repeats its answer, so code that acts on an approval must not choose it.
 // It sends nothing after ErrApprovalExpired. Package enforce has the whole check.
 func (c *Client) Redeem(ctx context.Context, signer Signer, approval *certificate.Certificate, id certificate.RequestID) (*Result, error) {
@@ -156,13 +156,10 @@ func (c *Client) Redeem(ctx context.Context, signer Signer, approval *certificat
 // RedeemResource is Redeem for an approval that must cover resource. A fleet
 // approval is redeemed once for each of its resources, and needs one named.
 func (c *Client) RedeemResource(ctx context.Context, signer Signer, approval *certificate.Certificate, resource string, id certificate.RequestID) (*Result, error) {
-	if err := c.checkRedemptionTime(ctx, signer, approval, id); err != nil {
-		return nil, err
-	}
-	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRedeem, ID: id, Resource: resource}, approval)
+	return c.submitRedemption(ctx, signer, approval, certificate.Request{ID: id, Resource: resource})
 }
 
-// Revoke withdraws an approval that has not been redeemed.
+// Revoke withdraws an approval that has not been redeemed, or the attempts that it has left.
 func (c *Client) Revoke(ctx context.Context, signer Signer, approval *certificate.Certificate, justification string) (*Result, error) {
 	return c.RevokeResource(ctx, signer, approval, "", justification)
 }

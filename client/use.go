@@ -17,6 +17,14 @@ const (
 	citationRetryInterval = time.Minute
 )
 
+func (c *Client) submitRedemption(ctx context.Context, signer Signer, approval *certificate.Certificate, template certificate.Request) (*Result, error) {
+	if err := c.checkRedemptionTime(ctx, signer, approval, template.ID); err != nil {
+		return nil, err
+	}
+	template.Kind = certificate.RequestRedeem
+	return c.submitWithApproval(ctx, signer, template, approval)
+}
+
 // submitWithApproval submits the request of template's kind, ID, resource and justification that cites approval.
 func (c *Client) submitWithApproval(ctx context.Context, signer Signer, template certificate.Request, approval *certificate.Certificate) (*Result, error) {
 	current, err := c.Refresh(ctx, signer, approval)

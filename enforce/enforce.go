@@ -81,7 +81,11 @@ type Approval struct {
 	ExpiresAt              time.Time
 	// earliestExpiry is a lower bound on ExpiresAt by this process's monotonic clock.
 	earliestExpiry time.Time
-	entry          *certificate.Entry
+	// entry is the approval, whose request is not narrowed to resource.
+	entry    *certificate.Entry
+	resource string
+	// resultDeadline is zero unless the council takes a result.
+	resultDeadline time.Time
 }
 
 // Guard redeems approvals for one device. It is safe for concurrent use.
@@ -94,7 +98,9 @@ type Guard struct {
 	RequestTimeout time.Duration
 	// UpstreamTimeout is how long a proxy's client waits while the upstream server neither reads nor answers.
 	UpstreamTimeout time.Duration
-	// Logger gets the failures to store the pin, and the calls that a proxy forwards.
+	// OmitsResults is for a caller that reports no result. Otherwise the council and its auditors wait for one after each redemption.
+	OmitsResults bool
+	// Logger gets the failures to store the pin or to report a result, and the calls that a proxy forwards.
 	Logger *slog.Logger
 
 	client      *client.Client
@@ -103,17 +109,22 @@ type Guard struct {
 	unverified  unverifiedQueue
 	pinCache    *pinCache
 	limiter     *redemptionLimiter
+	results     *resultQueue
 }
 
 // New returns a guard that redeems as signer. It reads the pin from the council
 // file at councilPath for each redemption, and stores membership changes there.
 func New(councilClient *client.Client, signer client.Signer, councilPath string) *Guard {
-	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, DefaultUpstreamTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue(), new(pinCache), newRedemptionLimiter()}
+	return &Guard{
+		MaxPinAge: DefaultMaxPinAge, RequestTimeout: defaultRequestTimeout, UpstreamTimeout: DefaultUpstreamTimeout, Logger: slog.Default(),
+		client: councilClient, signer: signer, councilPath: councilPath,
+		unverified: newUnverifiedQueue(), pinCache: new(pinCache), limiter: newRedemptionLimiter(), results: new(resultQueue),
+	}
 }
 
 // Redeem uses the approval in the contents of a certificate file. It succeeds
 // only if that approves exactly action on resource, passes checks, is unexpired,
-// and has just been redeemed by this call under the latest membership.
+// and has just been redeemed by this call under the latest membership. After the action, call ReportResult or QueueResult.
 func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource string, checks ...Check) (*Approval, error) {
 	pinned, err := g.loadPin()
 	if err != nil {
@@ -157,8 +168,15 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	// most the redemption's plus the duration of the call. That bound counts a stall
 	// before the redemption twice, so a refusal needs a current header too.
 	earliestExpiry := startedAt.Add(entry.ExpiresAt().Sub(redemption.Entry.Time))
-	entry.Request.Resource, entry.Request.Resources = resource, certificate.ResourceSet{}
-	redeemed := &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time(), earliestExpiry, entry}
+	narrowed := *entry.Request
+	narrowed.Resource, narrowed.Resources = resource, certificate.ResourceSet{}
+	redeemed := &Approval{
+		Request: &narrowed, Index: approval.Index, RedemptionIndex: redemption.Certificate.Index, ExpiresAt: entry.ExpiresAt().Time(),
+		earliestExpiry: earliestExpiry, entry: entry, resource: resource,
+	}
+	if redemption.Entry.AwaitsResult() {
+		redeemed.resultDeadline = startedAt.Add(certificate.ResultPeriod)
+	}
 	if err := g.CheckUnexpired(ctx, redeemed); err != nil {
 		return nil, err
 	}
@@ -231,7 +249,12 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 	}
 	// These denials are permanent, so the attempt can be logged for auditors at no risk of using the approval.
 	switch explanation.Decision.Reason {
-	case certificate.ReasonApprovalExpired, certificate.ReasonApprovalRevoked, certificate.ReasonAlreadyRedeemed:
+	case certificate.ReasonAlreadyRedeemed:
+		if certificate.MayHaveAttempts(approval.Entry) { // a failure would end this denial
+			break
+		}
+		fallthrough
+	case certificate.ReasonApprovalExpired, certificate.ReasonApprovalRevoked:
 		if _, err := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{}); err != nil {
 			g.Logger.Warn("cannot log a refused redemption", "index", approval.Index, "error", err)
 		}
@@ -257,7 +280,11 @@ func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certifi
 	var confirmErr error
 	var group sync.WaitGroup
 	group.Go(func() { pinned, confirmErr = g.confirmPin(ctx, pinned) })
-	redemption, redeemErr := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
+	redeem := g.client.RedeemWithResult
+	if g.OmitsResults {
+		redeem = g.client.RedeemResource
+	}
+	redemption, redeemErr := redeem(ctx, g.signer, approval, resource, certificate.RequestID{})
 	redeemErr = markKeyRefusal(redeemErr)
 	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
 		// The client has verified each certificate under the membership that it names.

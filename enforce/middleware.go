@@ -35,6 +35,9 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 // without a certificate, 409 for one that has been used, 410 for an expired one,
 // which may have been used, 403 for any other that permits nothing, 429 in a
 // flood of forged ones or after ErrBusy, and 503 if the council cannot be asked or the pin is stale.
+//
+// When next returns, its status goes to QueueResult: a success below 400, and otherwise a failure.
+// The statuses 502 and 504 say that the outcome is unknown, and report nothing.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		encoded, ok := readCertificateHeader(writer, request)
@@ -43,7 +46,8 @@ func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource strin
 		}
 		action, resource := getTarget(request)
 		if approval, ok := g.redeemForRequest(request.Context(), writer, encoded, action, resource); ok {
-			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), approvalKey{}, approval)))
+			reporter := &httpReporter{guard: g, approval: approval}
+			reporter.serveAndReport(next, writer, request.WithContext(context.WithValue(request.Context(), approvalKey{}, approval)))
 		}
 	})
 }

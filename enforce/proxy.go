@@ -37,6 +37,7 @@ var forwardingHeaderPattern = regexp.MustCompile(`(?i)^(forwarded|x-forwarded-(f
 // with 429 if other requests hold its memory for bodies throughout RequestTimeout.
 // It answers 503 and redeems nothing if it cannot connect to upstream. After the
 // redemption, a failure of upstream gives 502, and UpstreamTimeout gives 504.
+// It reports each result that it knows with QueueResult.
 //
 // The upstream server gets a new request that is built from what was approved,
 // so it cannot read the client's bytes in another way than the proxy did.
@@ -114,15 +115,19 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 	logger := p.guard.Logger.With("principal", approval.Request.Principal, "id", approval.Request.ID, "action", call.route.Action, "resource", resource)
 	logger.Info("redeemed an approval", "redemption_index", approval.RedemptionIndex)
 	exchange.checkUnexpired = func(ctx context.Context) error { return p.guard.CheckUnexpired(ctx, approval) }
+	reporter := &httpReporter{guard: p.guard, approval: approval}
 	forwarded := call.request.Clone(ctx)
 	forwarded.Header.Del("Upgrade") // it is never passed on, and ReverseProxy would refuse an invalid one after the redemption
 	(&httputil.ReverseProxy{
-		Transport:      exchange,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelError),
-		Rewrite:        func(proxied *httputil.ProxyRequest) { call.rewrite(proxied, p.upstream, approval) },
-		ModifyResponse: p.rewriteResponse,
+		Transport: exchange,
+		ErrorLog:  slog.NewLogLogger(logger.Handler(), slog.LevelError),
+		Rewrite:   func(proxied *httputil.ProxyRequest) { call.rewrite(proxied, p.upstream, approval) },
+		ModifyResponse: func(response *http.Response) error {
+			reporter.watchResponse(response)
+			return p.rewriteResponse(response)
+		},
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-			reportUpstreamError(writer, exchange, logger, err)
+			reportUpstreamError(writer, exchange, reporter, logger, err)
 		},
 	}).ServeHTTP(detachedWriter{writer}, forwarded)
 }

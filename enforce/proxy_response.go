@@ -60,9 +60,12 @@ func rewriteLocation(location string, upstream *url.URL) string {
 }
 
 // reportUpstreamError answers a call whose approval is used. A timeout does not interrupt the action.
-func reportUpstreamError(writer http.ResponseWriter, exchange *upstreamExchange, logger *slog.Logger, err error) {
+func reportUpstreamError(writer http.ResponseWriter, exchange *upstreamExchange, reporter *httpReporter, logger *slog.Logger, err error) {
 	const message = "the approval is used, but the upstream server did not read the whole request or did not answer"
 	logger.Error(message, "error", err)
+	if errors.Is(err, errNotSent) {
+		reporter.reportFailure(http.StatusBadGateway)
+	}
 	if !errors.Is(err, errUpstreamTimeout) {
 		http.Error(writer, message, http.StatusBadGateway)
 		return
@@ -73,7 +76,7 @@ func reportUpstreamError(writer http.ResponseWriter, exchange *upstreamExchange,
 	writer.Header().Set("Connection", "close")
 	writer.WriteHeader(http.StatusGatewayTimeout)
 	_, _ = io.WriteString(writer, message+"\n") // a detachedWriter flushes, and never fails
-	if status, err := exchange.discardResponse(); err != nil {
+	if status, err := exchange.discardResponse(reporter.watchResponse); err != nil {
 		logger.Error("abandoned a call after its timeout", "error", err)
 	} else {
 		logger.Warn("the upstream server answered after the timeout", "status", status)

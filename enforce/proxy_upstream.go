@@ -34,7 +34,10 @@ const (
 	maxEarlyResponseSize = 64 << 10
 )
 
-var errUpstreamTimeout = errors.New("upstream timeout")
+var (
+	errUpstreamTimeout = errors.New("upstream timeout")
+	errNotSent         = errors.New("the request was not sent")
+)
 
 // upstreamExchange is an http.RoundTripper for one request, on a connection that was opened before the redemption.
 // http.Transport would close the connection at the end of the response, even in the middle of the request's body.
@@ -123,7 +126,7 @@ func (e *upstreamExchange) RoundTrip(request *http.Request) (*http.Response, err
 	ctx := request.Context()
 	if time.Since(e.connectedAt) > maxConnectionIdleTime || e.hasServerClosed() {
 		if err := e.reopenConnection(ctx); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
 	}
 	context.AfterFunc(ctx, func() { e.socket.Close() })
@@ -180,12 +183,13 @@ func (e *upstreamExchange) readResponse(request *http.Request) (err error) {
 }
 
 // discardResponse lets the server finish a call that has timed out, for up to disconnectTimeout.
-func (e *upstreamExchange) discardResponse() (status int, _ error) {
+func (e *upstreamExchange) discardResponse(watchResponse func(*http.Response)) (status int, _ error) {
 	timer := time.AfterFunc(disconnectTimeout, func() { e.socket.Close() })
 	defer timer.Stop()
 	if <-e.answered; e.responseErr != nil {
 		return 0, e.responseErr
 	}
+	watchResponse(e.response)
 	_, err := io.Copy(io.Discard, e.response.Body)
 	return e.response.StatusCode, err
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -24,7 +23,7 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 	var related []uint64
 	searchDeadline := time.Now().Add(endSearchTimeout)
 	for _, index := range message.GetIndexes() {
-		indexes, progress, err := s.readHistory(ctx, caller, index, message.GetFleetEndIndex(), searchDeadline)
+		indexes, progress, err := s.readHistory(ctx, caller, index, message, searchDeadline)
 		if err != nil {
 			return nil, err
 		}
@@ -38,9 +37,10 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 }
 
 // readHistory returns the indexes of the entries of the request at index and of its citations.
-func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEndIndex uint64, searchDeadline time.Time) ([]uint64, *bulwarkv1.Progress, error) {
+func (s *Server) readHistory(ctx context.Context, caller reader, index uint64, message *bulwarkv1.GetHistoryRequest, searchDeadline time.Time) ([]uint64, *bulwarkv1.Progress, error) {
 	// These come first, because the member may catch up during the search.
 	notCurrent, tip := s.checkCurrent(), s.config.Store.Tip().Header
+	fleetEndIndex := message.GetFleetEndIndex()
 	if logSize := max(index+1, fleetEndIndex); index >= tip.LogSize || logSize > tip.LogSize {
 		return nil, nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, logSize-1)
 	}
@@ -68,7 +68,7 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		if caller, err = s.waitForExpiry(ctx, latest); err != nil {
 			return nil, nil, err
 		}
-		return s.readHistory(ctx, caller, index, fleetEndIndex, searchDeadline)
+		return s.readHistory(ctx, caller, index, message, searchDeadline)
 	}
 	progress := &bulwarkv1.Progress{IsReadable: true, IsExpired: latest.IsApproval() && tip.Time >= latest.ExpiresAt()}
 	// No citation follows isFinal, so even the member of a halted council knows the whole history.
@@ -101,19 +101,25 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		count, _ := slices.BinarySearch(citations, max(fleetEndIndex, slices.Max(indexes)))
 		citations = citations[:count]
 	}
-	status, citations, err := s.readStatus(ctx, latest, slices.Max(indexes), citations)
+	history, err := s.readApprovalHistory(ctx, latest, slices.Max(indexes), citations, getResultEndIndex(message, latest), tip.Time)
 	if err != nil {
 		return nil, nil, err
+	}
+	status := history.status
+	if message.GetIncludesRules5Requests() {
+		if notCurrent != nil && status.AwaitsResult() {
+			return nil, nil, s.reportRefusal(notCurrent)
+		}
+		describeResults(history, progress)
 	}
 	if latest.Request.IsFleet() {
 		progress.ResourceStates, progress.UsedResourceCount = status.EncodeStates(), uint32(status.CountSingleUses())
 	}
-	status.IsExpired = progress.GetIsExpired()
 	if !status.IsExpired {
 		progress.ActiveResourceCount = s.countActiveResources(ctx, caller, latest, slices.Max(indexes), searchDeadline)
 	}
 	describeApproval(caller, latest, slices.Max(indexes), status, progress)
-	return append(indexes, citations...), progress, nil
+	return append(indexes, history.indexes...), progress, nil
 }
 
 // isExpiryUndecided reports whether approval has expired by the member's clock, but not by tipTime.
@@ -130,25 +136,6 @@ func (s *Server) waitForExpiry(ctx context.Context, approval *certificate.Entry)
 		}
 	}
 	return s.reloadReader(ctx)
-}
-
-// readStatus applies citations to the approval at index. It also returns them without
-// the uses of single resources of a fleet, because 2,000 certificates are 5 MB.
-func (s *Server) readStatus(ctx context.Context, approval *certificate.Entry, index uint64, citations []uint64) (_ *describe.Status, kept []uint64, _ error) {
-	status := describe.NewStatus(approval.Request, nil)
-	for _, citationIndex := range citations {
-		if citationIndex > index {
-			citation, err := s.readEntry(ctx, citationIndex)
-			if err != nil {
-				return nil, nil, err
-			}
-			if status.Apply(citation.Request); citation.Request.IsFleetUse() && citation.Request.Resource != "" {
-				continue
-			}
-		}
-		kept = append(kept, citationIndex)
-	}
-	return status, kept, nil
 }
 
 // readEntry holds a read slot, because the entry at index is probably on disk.

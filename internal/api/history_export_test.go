@@ -12,7 +12,7 @@ func (s *Server) StartHistoryCall(t *testing.T, name string) func(index uint64) 
 	directory, ctx := s.config.Machine.Directory(), newReadCall(t, s, newTestListener(), name).ctx
 	principal, _ := directory.FindPrincipal(name)
 	return func(index uint64) []uint64 {
-		indexes, _, err := s.readHistory(ctx, reader{principal, directory}, index, 0, time.Now())
+		indexes, _, err := s.readHistory(ctx, reader{principal, directory}, index, nil, time.Now())
 		require.NoError(t, err)
 		return indexes
 	}

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -107,17 +107,20 @@ func (s *Server) findUse(ctx context.Context, caller reader, index uint64, appro
 	if err != nil {
 		return describe.LaterUses
 	}
-	status, _, err := s.readStatus(ctx, approval, index, citations)
+	history, err := s.readApprovalHistory(ctx, approval, index, citations, math.MaxUint64, tipTime)
 	if err != nil {
 		return describe.LaterUses
 	}
-	status.IsExpired = tipTime >= approval.ExpiresAt()
-	progress := new(bulwarkv1.Progress)
+	status, progress := history.status, new(bulwarkv1.Progress)
 	describeApproval(caller, approval, index, status, progress)
-	if progress.GetBlockingReason() != 0 {
-		return fmt.Sprintln(status.GetUse(), describe.StatusBlocked)
+	words := string(status.GetUse())
+	if result := status.GetResult(); result != nil {
+		words += " " + string(result.Result)
 	}
-	return string(status.GetUse())
+	if progress.GetBlockingReason() != 0 {
+		words += " " + describe.StatusBlocked
+	}
+	return words
 }
 
 // findScanRange returns the entries [first, end) that message selects.

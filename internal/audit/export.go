@@ -122,8 +122,11 @@ func (e *exporter) open() (err error) {
 }
 
 func (e *exporter) countColumns() int {
-	if e.cursor.RecordVersion == 0 {
+	switch e.cursor.RecordVersion {
+	case 0:
 		return firstColumnCount
+	case 2:
+		return secondColumnCount
 	}
 	return len(csvColumns)
 }

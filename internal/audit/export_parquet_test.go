@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -151,7 +152,7 @@ func TestParquetHasARowForEachResourceOfAFleet(t *testing.T) {
 
 	// The parts of the first Parquet release have no version, and its cursor no checksum.
 	cursorPath := filepath.Join(directory, parquetCursorName)
-	cursor := bytes.ReplaceAll(require.Value(os.ReadFile(cursorPath)), []byte(`"version": 3,`), nil)
+	cursor := bytes.ReplaceAll(require.Value(os.ReadFile(cursorPath)), fmt.Appendf(nil, `"version": %d,`, parquetVersion), nil)
 	cursor = regexp.MustCompile(`"checksum": \d+,`).ReplaceAll(cursor, nil)
 	require.NoError(t, os.WriteFile(cursorPath, cursor, 0o600))
 	check("of an earlier release again")

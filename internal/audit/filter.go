@@ -165,7 +165,7 @@ func (f *Filter) newSelector() func(entry []byte) bool {
 	return func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
 		// A fleet's names are compressed, and a report needs all of its uses.
-		if err != nil || !isSettledAction(&summary) && !summary.RequestKind.HasCertificate() || summary.IsFleet() {
+		if err != nil || !isSettledAction(&summary) && !isSelfDescribing(&summary) || summary.IsFleet() {
 			return true
 		}
 		if summary.RequestKind == certificate.RequestAction && (f.BreakGlass && !summary.BreakGlass || f.Outcome != 0 && f.Outcome != summary.Outcome) {
@@ -174,6 +174,11 @@ func (f *Filter) newSelector() func(entry []byte) bool {
 		// The lease or the freeze of an ancestor lacks the rest of the resource's name.
 		return bytes.Contains(entry, principal) && bytes.Contains(entry, action) && (summary.HasEffects || bytes.Contains(entry, resource))
 	}
+}
+
+// isSelfDescribing reports whether an entry that cites an approval of one resource holds its requester, action and resource as text.
+func isSelfDescribing(summary *certificate.EntrySummary) bool {
+	return summary.RequestKind.HasCertificate() || summary.RequestKind == certificate.RequestResult
 }
 
 // findLiteral returns text that every name which matches pattern contains.

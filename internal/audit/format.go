@@ -29,10 +29,10 @@ const (
 )
 
 const (
-	// recordVersion 2 added the columns from verdict on, and the matches through a subject or a change.
-	recordVersion = 2
-	// firstColumnCount is the number of CSV columns in version 1.
-	firstColumnCount = 17
+	// recordVersion 2 added the columns from verdict on, and the matches through a subject or a change. 3 added those from result on.
+	recordVersion = 3
+	// firstColumnCount and secondColumnCount are the numbers of CSV columns in versions 1 and 2.
+	firstColumnCount, secondColumnCount = 17, 21
 	// maxChangesCellSize keeps a cell within what spreadsheets and CSV libraries read.
 	maxChangesCellSize = 30_000
 	// A cell above maxRepeatedCellSize is omittedCell in the later rows of a fleet. Any
@@ -47,6 +47,7 @@ var csvColumns = []string{
 	"index", "time", "kind", "request_kind", "id", "principal", "action", "resource", "context", "justification", "break_glass",
 	"outcome", "reason", "policy_ids", "reviewers", "target_principal", "target_id",
 	"verdict", "target_action", "target_resource", "changes",
+	"result", "exit_code", "redemption_index",
 }
 
 // Indexes in csvColumns.
@@ -135,11 +136,15 @@ func (r *Record) formatRow(filter *Filter) ([]string, error) {
 	if r.Inheritance != nil && !filter.selectsAll() {
 		changes = filter.FormatInitialState(r, maxChangesCellSize)
 	}
-	row = append(row[:len(csvColumns)-1], changes)
+	row = append(row[:secondColumnCount-1], changes)
 	for i, cell := range row {
 		row[i] = escapeCell(cell)
 	}
-	return row, nil
+	if r.Request != nil && r.Request.Report != nil {
+		report := r.Request.Report
+		row = append(row, string(describe.GetReportedResult(report)), strconv.Itoa(int(report.ExitCode)), strconv.FormatUint(report.RedemptionIndex, 10))
+	}
+	return row[:len(csvColumns)], nil
 }
 
 func escapeCell(cell string) string {

@@ -117,7 +117,7 @@ func TestExportShowsVerdictsAndChanges(t *testing.T) {
 	var reviews []string
 	for _, row := range require.Value(csv.NewReader(export(FormatCSV, Filter{Resource: "rtu"})).ReadAll()) {
 		if row[firstColumnCount] != "" {
-			reviews = append(reviews, strings.Join(row[firstColumnCount:], " "))
+			reviews = append(reviews, strings.Join(row[firstColumnCount:secondColumnCount], " "))
 		}
 	}
 	expected := []string{"verdict target_action target_resource changes", "approve firmware.push rtu/0 ", "approve firmware.push rtu/1 ", "deny firmware.push rtu/2 "}

@@ -18,12 +18,13 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 const (
-	// parquetVersion 3 has a row for each resource of a fleet. The first Parquet files had version 2.
-	parquetVersion = 3
+	// parquetVersion 3 has a row for each resource of a fleet, and 4 the columns of a result. The first Parquet files had version 2.
+	parquetVersion = 4
 	// A row group ends at rowGroupRowCount rows or rowGroupSize bytes, which bounds the memory of a writer.
 	rowGroupRowCount = 1 << 17
 	rowGroupSize     = 32 << 20
@@ -61,7 +62,10 @@ type parquetRow struct {
 	Changes         string   `parquet:"changes,plain,optional"`
 	// Resources are those of a fleet request, or of the one that the row cites as a whole.
 	// Such an entry has a row for each of them, and only the first has this list.
-	Resources []string `parquet:"resources,list" parquet-element:",dict"`
+	Resources       []string `parquet:"resources,list" parquet-element:",dict"`
+	Result          string   `parquet:"result,dict,optional"`
+	ExitCode        *int32   `parquet:"exit_code,optional"`
+	RedemptionIndex int64    `parquet:"redemption_index,optional"`
 }
 
 // fastSnappy compresses twice as fast as the library's codec, to files that are a tenth larger.
@@ -166,6 +170,9 @@ func (f *parquetFile) addRecord(record *Record) error {
 		row.Resources = slices.Collect(request.Resources.All())
 		if f.setDecision(row, &record.Decision); request.Kind.HasTarget() {
 			row.TargetPrincipal, row.TargetID = request.Target.Principal, request.Target.ID.String()
+		}
+		if report := request.Report; report != nil {
+			row.Result, row.ExitCode, row.RedemptionIndex = string(describe.GetReportedResult(report)), &report.ExitCode, int64(report.RedemptionIndex)
 		}
 	}
 	if record.Subject != nil {

@@ -48,6 +48,10 @@ type ReportRow struct {
 	Use  describe.Use `json:"use"`
 	Uses []ReportUse  `json:"uses,omitzero"`
 	*describe.FleetUse
+	// Attempts is that of the approval. ActionResult is nil unless a resource was redeemed, and Results are the accepted ones.
+	Attempts uint8 `json:"attempts,omitzero"`
+	*describe.ActionResult
+	Results []ReportResult `json:"results,omitzero"`
 	// Operation is nil unless the approval changed a lease or a freeze. Its state is that at the end of the log.
 	Operation *describe.Operation `json:"operation,omitzero"`
 	ExpiresAt time.Time           `json:"expires_at,omitzero"`
@@ -84,10 +88,19 @@ type ReportUse struct {
 	Resource string `json:"resource,omitzero"`
 }
 
+// ReportResult is the result of one redemption.
+type ReportResult struct {
+	Principal string    `json:"principal"`
+	Index     uint64    `json:"index"`
+	Time      time.Time `json:"time"`
+	Resource  string    `json:"resource"`
+	*certificate.ResultReport
+}
+
 func (r *ReportRow) setDecision(record *Record, resourcePattern string, ends operationEnds) {
 	decision := &record.Decision
 	r.Outcome, r.Reason, r.PolicyDigest, r.PolicyIDs = decision.Outcome, decision.Reason, decision.PolicyDigest, decision.PolicyIDs
-	r.Reviewers = decision.Reviewers
+	r.Reviewers, r.Attempts = decision.Reviewers, decision.Attempts
 	r.DecisionIndex, r.DecisionTime, r.lastIndex = record.Index, record.BlockTime, record.Index
 	if !record.IsApproval() {
 		return
@@ -96,7 +109,7 @@ func (r *ReportRow) setDecision(record *Record, resourcePattern string, ends ope
 	isSelected := func(resource string) bool {
 		return matchesResource(resourcePattern, resource) || r.Operation != nil && isAncestorOfPattern(resourcePattern, resource)
 	}
-	r.status = describe.NewStatus(record.Request, isSelected)
+	r.status = describe.NewApprovalStatus(record.Entry, isSelected)
 	r.status.HasOperation = r.Operation != nil
 	if r.Operation.IsLasting() {
 		r.tracked = ends.trackOperation(record, r.Operation, isSelected)
@@ -109,10 +122,11 @@ func (r *ReportRow) settle(now time.Time) (isFinal bool) {
 		return r.Outcome != certificate.OutcomePending
 	}
 	r.status.IsExpired = !now.Before(r.ExpiresAt)
+	r.status.IsResultPeriodOver = certificate.TimestampOf(now) >= r.status.GetResultDeadline()
 	if r.tracked != nil {
 		r.Operation.SetActiveCount(r.tracked.countActive(r.status.IsExpired))
 	}
-	return !r.status.IsOpen() && !r.Operation.IsActive()
+	return !r.status.IsOpen() && !r.status.AwaitsResult() && !r.Operation.IsActive()
 }
 
 // reporter holds the rows that are open, and those behind them.
@@ -249,7 +263,7 @@ func newReportSelector(filter Filter) func([]byte) bool {
 	selectUse := (&Filter{Action: filter.Action, Resource: root}).newSelector()
 	return func(entry []byte) bool {
 		summary, _ := certificate.PeekEntry(entry) // selectEntry passes a malformed entry
-		if summary.RequestKind.HasCertificate() {
+		if isSelfDescribing(&summary) {
 			return selectUse(entry)
 		}
 		return summary.HasEffects || selectEntry(entry)
@@ -322,9 +336,13 @@ func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestK
 
 func (r *ReportRow) addCitation(record *Record) {
 	r.lastIndex = record.Index
-	if request := record.Request; request.Kind == certificate.RequestReview {
+	switch request := record.Request; {
+	case request.Kind == certificate.RequestReview:
 		r.Reviews = append(r.Reviews, ReportReview{request.Principal, record.Verdict, request.Justification, record.Index, record.BlockTime})
-	} else if r.status != nil && r.status.Apply(request) {
+	case r.status == nil || !r.status.Apply(record.Entry):
+	case request.Kind == certificate.RequestResult:
+		r.Results = append(r.Results, ReportResult{request.Principal, record.Index, record.BlockTime, request.Resource, request.Report})
+	default:
 		r.Uses = append(r.Uses, ReportUse{request.Principal, request.Kind, record.Index, record.BlockTime, request.Resource})
 	}
 }
@@ -363,7 +381,7 @@ func (r *reporter) emitRow(row *ReportRow) bool {
 		return true
 	}
 	if row.status != nil {
-		row.Use, row.FleetUse = row.status.GetUse(), row.status.GetFleetUse()
+		row.Use, row.FleetUse, row.ActionResult = row.status.GetUse(), row.status.GetFleetUse(), row.status.GetResult()
 	}
 	r.isStopped = !r.yield(row)
 	return !r.isStopped

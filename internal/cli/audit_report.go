@@ -17,9 +17,9 @@ func newAuditReportCommand() *cobra.Command {
 	var flags listingFlags
 	command := &cobra.Command{
 		Use:   "report",
-		Short: "List requests, each with its reviews, decision, policy and use",
+		Short: "List requests, each with its reviews, decision, policy, use and result",
 		Long: `List the matching actions and proposals that were made in the range. Each is joined
-with its reviews, its final decision, the policy that decided it and its use, also
+with its reviews, its final decision, the policy that decided it, its use and its result, also
 where those come after the range. After them come those that were made before
 the range, and reviewed, decided or used in it. With --json, each is one line.
 
@@ -46,6 +46,16 @@ func formatReportRow(row *audit.ReportRow, filter *audit.Filter) []any {
 	if row.FleetUse != nil && (row.Use != describe.UseApplied || row.RevokedCount > 0) {
 		use += " (" + row.FormatCounts() + ")"
 	}
+	switch {
+	case row.ActionResult == nil || len(row.Results) == 0:
+	case row.FleetUse != nil:
+		use += ", " + row.FormatResultCounts()
+	default:
+		use += ", " + row.Describe()
+	}
+	if row.FleetUse != nil && row.FailedCount > 0 {
+		details = append(details, "failed: "+formatFailedResources(row.ListFailed()))
+	}
 	if state := row.Operation.FormatState(); state != "" {
 		use += ", " + state
 	}
@@ -63,4 +73,13 @@ func formatReportRow(row *audit.ReportRow, filter *audit.Filter) []any {
 		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(filter.FormatResources(&subject), "-"),
 		fmt.Sprintf("%s (%s)", row.Outcome, row.Reason), cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),
 	}
+}
+
+// formatFailedResources keeps a row of the table short.
+func formatFailedResources(resources []string) string {
+	const maxListedCount = 10
+	if len(resources) <= maxListedCount {
+		return strings.Join(resources, ", ")
+	}
+	return fmt.Sprintf("%s and %d more, which --json lists", strings.Join(resources[:maxListedCount], ", "), len(resources)-maxListedCount)
 }

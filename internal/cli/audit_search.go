@@ -157,6 +157,8 @@ func formatRecordRow(record *audit.Record, filter *audit.Filter) []any {
 		action = request.Action
 	} else if record.Verdict != "" {
 		action = "(review: " + record.Verdict + ")"
+	} else if request.Report != nil {
+		action = "(result: " + request.Report.Describe() + ")"
 	}
 	if record.Subject != nil {
 		resource = filter.FormatResources(record.Subject)

@@ -95,6 +95,11 @@ func (r *decisionReport) print(output io.Writer) {
 	fields.addField("policies", strings.Join(r.listPolicyIDs(), ", "))
 	fields.addField("needs", certificate.FormatRequirements(r.Requirements))
 	fields.addField("reviewers", strings.Join(r.Reviewers, ", "))
+	if r.Attempts > 0 && r.Report != nil {
+		fields.addField("attempts left", r.Attempts)
+	} else if r.Attempts > 0 {
+		fields.addField("attempts", r.Attempts)
+	}
 	for _, effect := range r.Effects {
 		fields.addField("effect", effect)
 	}
@@ -138,6 +143,9 @@ func addRequestFields(fields table, request *certificate.Request, uses map[strin
 	}
 	fields.addField("action", request.Action)
 	fields.addField("resource", request.Resource)
+	if request.Report != nil {
+		fields.addField("result", fmt.Sprintf("%s, for the redemption at log index %d", request.Report.Describe(), request.Report.RedemptionIndex))
+	}
 	if request.IsFleet() {
 		fields.addField("resources", request.Resources.Len())
 		for resource := range request.Resources.All() {

@@ -60,6 +60,7 @@ type execFlags struct {
 	guardFlags
 	action, resource string
 	expected         expectFlags
+	omitsResult      bool
 }
 
 func newExecCommand() *cobra.Command {
@@ -79,6 +80,10 @@ FILE_NAME is a private copy of the file of --expect-file name=PATH; in NAME, _ r
 all but letters and digits. Use the copy if another user can write PATH, which is
 checked last just before the command starts.
 
+After the command has ended, its result is logged. That takes at most --timeout, and
+a failure to do so is only a warning. If the permit has @attempts, a failed command
+can run again with the same certificate.
+
 The exit code is the command's, or 128 plus the number of the signal that ended it.
 If it did not run: 1 invalid approval, stale pin or error, 2 usage, 3 redemption
 denied, 4 unknown (the approval may be used up).`,
@@ -95,6 +100,7 @@ denied, 4 unknown (the approval may be used up).`,
 	flags.addTo(command)
 	command.Flags().StringVar(&flags.action, "action", "", "the `action` that the command performs")
 	command.Flags().StringVar(&flags.resource, "resource", "", "the `resource` that it acts on")
+	command.Flags().BoolVar(&flags.omitsResult, "no-result", false, "log no result, for a command that only admits to an action; no failure can then be retried")
 	flags.expected.addTo(command)
 	requireFlags(command, "action", "resource")
 	return command
@@ -131,19 +137,32 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	ctx, cancel := s.newContext()
 	defer cancel()
 	guard := f.newGuard(s)
+	guard.OmitsResults = f.omitsResult
 	approval, err := guard.Redeem(ctx, presented.Encode(), f.action, f.resource, checks...)
-	if err == nil && len(files) > 0 {
-		if err = s.recheckFiles(guard, approval, files); err != nil {
-			err = fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, arguments[1], err)
-		}
+	if err != nil {
+		return s.explainGuardError(err)
 	}
+	err = s.runRedeemed(guard, approval, files, arguments[1:])
+	f.reportResult(s, approval, err)
+	return err
+}
+
+func (s *session) explainGuardError(err error) error {
 	if errors.Is(err, enforce.ErrDenied) {
 		return &exitError{exitDenied, err}
-	} else if err != nil {
-		return s.explainError(err)
+	}
+	return s.explainError(err)
+}
+
+// runRedeemed closes the session's client before the command starts.
+func (s *session) runRedeemed(guard *enforce.Guard, approval *enforce.Approval, files []*expectedFile, commandLine []string) error {
+	if len(files) > 0 {
+		if err := s.recheckFiles(guard, approval, files); err != nil {
+			return s.explainGuardError(fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, commandLine[0], err))
+		}
 	}
 	s.client.Close()
-	return runApproved(s.command, approval, files, arguments[1:])
+	return runApproved(s.command, approval, files, commandLine)
 }
 
 // recheckFiles fails if a file has changed, or if approval has expired while they were hashed.

@@ -19,11 +19,14 @@ type historyReport struct {
 	UncountedReviews []reviewReport    `json:"uncounted_reviews,omitzero"`
 	Operation        *client.Operation `json:"operation,omitzero"`
 	Use              client.Use        `json:"use,omitzero"`
-	// Uses holds the redemption or the revocation. For a fleet it holds only a revocation of the whole.
-	Uses []citationReport `json:"uses,omitzero"`
+	// Uses holds the redemptions and the revocation. For a fleet it holds only a revocation of the whole.
+	Uses []useReport `json:"uses,omitzero"`
 	// UsedResourceCount and FleetUse are set for a fleet approval.
 	UsedResourceCount *int `json:"used_resource_count,omitzero"`
 	*client.FleetUse
+	*client.ActionResult
+	// Results holds the accepted results, unless the approval is a fleet's.
+	Results        []resultReport            `json:"results,omitzero"`
 	BlockingReason certificate.Reason        `json:"blocking_reason,omitzero"`
 	Cause          *client.Cause             `json:"cause,omitzero"`
 	Remaining      []certificate.Requirement `json:"remaining_requirements,omitzero"`
@@ -41,6 +44,16 @@ type citationReport struct {
 	Time   time.Time `json:"time"`
 }
 
+type useReport struct {
+	citationReport
+	Kind certificate.RequestKind `json:"kind"`
+}
+
+type resultReport struct {
+	citationReport
+	*certificate.ResultReport
+}
+
 type reviewReport struct {
 	citationReport
 	Verdict string `json:"verdict"`
@@ -49,7 +62,12 @@ type reviewReport struct {
 }
 
 func newCitationReport(result *client.Result) citationReport {
-	return citationReport{result.Entry.Request.Principal, result.Entry.Request.Justification, result.Certificate.Index, result.Entry.Time.Time()}
+	request := result.Entry.Request
+	report := citationReport{request.Principal, request.Justification, result.Certificate.Index, result.Entry.Time.Time()}
+	if request.AnnouncesResult() {
+		report.Reason = ""
+	}
+	return report
 }
 
 func (c citationReport) format(verb string) string {
@@ -65,7 +83,7 @@ func newHistoryReport(history *client.History) *decisionReport {
 	report := newDecisionReport(history.Current.Entry, history.Current.Certificate)
 	report.historyReport = &historyReport{
 		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, history: history,
-		FleetUse: history.Fleet, BlockingReason: history.BlockingReason, Cause: history.Cause, Operation: history.Operation,
+		FleetUse: history.Fleet, BlockingReason: history.BlockingReason, Cause: history.Cause, Operation: history.Operation, ActionResult: history.Result,
 	}
 	if history.Fleet != nil {
 		report.UsedResourceCount = &history.UsedResourceCount
@@ -79,7 +97,10 @@ func newHistoryReport(history *client.History) *decisionReport {
 		}
 	}
 	for _, use := range history.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
-		report.Uses = append(report.Uses, newCitationReport(use))
+		report.Uses = append(report.Uses, useReport{newCitationReport(use), use.Entry.Request.Kind})
+	}
+	for _, result := range history.ListCitations(certificate.RequestResult) {
+		report.Results = append(report.Results, resultReport{newCitationReport(result), result.Entry.Request.Report})
 	}
 	return report
 }
@@ -123,9 +144,32 @@ func (r *decisionReport) addHistoryFields(fields table) {
 			fields.addField("use", revocation.format("the rest revoked"))
 		}
 	case len(r.Uses) > 0:
-		fields.addField("use", r.Uses[0].format(string(r.Use)))
+		r.addAttemptFields(fields)
 	default:
 		fields.addField("use", r.Use)
+	}
+	switch {
+	case r.ActionResult == nil:
+	case r.FleetUse != nil:
+		fields.addField("result", r.FormatResultCounts())
+	default:
+		fields.addField("result", r.ActionResult.Describe())
+	}
+}
+
+// addAttemptFields shows the uses of an approval of one resource, each with the failure that followed it.
+func (r *decisionReport) addAttemptFields(fields table) {
+	for i, use := range r.Uses {
+		verb := client.UseRedeemed
+		if use.Kind == certificate.RequestRevoke {
+			verb = client.UseRevoked
+		}
+		text := use.format(string(verb))
+		offset := slices.IndexFunc(r.Results, func(result resultReport) bool { return result.RedemptionIndex == use.Index })
+		if offset >= 0 && i < len(r.Uses)-1 {
+			text += "; " + r.Results[offset].Describe()
+		}
+		fields.addField("use", text)
 	}
 }
 
@@ -159,10 +203,18 @@ func (r *decisionReport) getDeadlineLabel() string {
 	case r.historyReport == nil:
 	case r.Operation.IsActive():
 		return "in force until"
+	case r.Operation == nil && r.hasAttemptsLeft():
 	case r.Operation != nil, r.Use == client.UseRedeemed, r.Use == client.UseRevoked, r.FleetUse != nil && r.UnusedCount == 0:
 		return ""
 	}
 	return "valid until"
+}
+
+func (r *historyReport) hasAttemptsLeft() bool {
+	if r.FleetUse != nil {
+		return slices.ContainsFunc(r.Failures, func(failure describe.Failure) bool { return failure.AttemptsLeft > 0 })
+	}
+	return r.ActionResult != nil && r.AttemptsLeft > 0
 }
 
 // showsFleetUse reports whether r has the history of a fleet approval, other than an operation that nobody has used.
@@ -183,6 +235,9 @@ func (r *decisionReport) listResourceUses() map[string]client.Use {
 	}
 	for _, resource := range r.Blocked {
 		uses[resource] = describe.StatusBlocked
+	}
+	for _, failure := range r.Failures {
+		uses[failure.Resource] = client.Use(client.ResultFailed)
 	}
 	return uses
 }

@@ -45,7 +45,10 @@ resource and parameters. The client sends the certificate in base64, in the head
     "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "query": ["percent"]}]}
 
 In place of "query", "json" lists the fields of the body, and "body_sha256" names the
-parameter that holds its digest. "headers" lists further headers to forward.`,
+parameter that holds its digest. "headers" lists further headers to forward.
+
+The service's status is logged as the result: a success below 400, and otherwise a
+failure. After 502, 504 or no complete answer, the result is unreported.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			if upstreamTimeout <= 0 {
@@ -80,6 +83,7 @@ parameter that holds its digest. "headers" lists further headers to forward.`,
 				return err
 			}
 			go s.updatePinPeriodically(guard)
+			defer s.flushResults(guard)
 			return serveProxy(s.command.Context(), listener, handler, guard.Logger)
 		}),
 	}
@@ -113,6 +117,15 @@ func openListener(ctx context.Context, address, certificatePath, keyPath string)
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, nil
+}
+
+// flushResults waits, for at most --timeout, until the results of the last calls are logged.
+func (s *session) flushResults(guard *enforce.Guard) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.command.Context()), s.flags.timeout)
+	defer cancel()
+	if err := guard.FlushResults(ctx); err != nil {
+		guard.Logger.Warn("stopping before the council has logged every result", "error", err)
+	}
 }
 
 // updatePinPeriodically keeps the pin of an idle proxy current. Its first call opens the connections to the members.

@@ -15,7 +15,7 @@ func newRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke CERTIFICATE",
 		Short: "Withdraw an unused approval",
-		Long: `Withdraw an unused approval, so that it cannot be redeemed. Its certificate still
+		Long: `Withdraw an unused approval, or the attempts that it has left. Its certificate still
 verifies offline. "get --out" fetches the certificate of an approval.` + decisionExitCodes,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.wrapApprovalCall(func(ctx context.Context, s *session, approval *certificate.Certificate) (*client.Result, error) {

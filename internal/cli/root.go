@@ -60,7 +60,8 @@ func newRootCommand() *cobra.Command {
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGroup(root, "Approvals:", newCancelCommand(), newEnrollCommand(), newOperationsCommand(certificate.EffectFreeze), newOperationsCommand(certificate.EffectLease),
 		newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
-		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
+		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newResultCommand(),
+		newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
 	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand(), newRetentionCommand())
 	addGroup(root, "Audit:", newAuditCommand(), newEvidenceCommand())
 	addGroup(root, "Operations:", newConsoleCommand(), newCouncilCommand(), newDoctorCommand(), newMemberCommand(), newPortalCommand(), newStatusCommand(), newVersionCommand())

@@ -26,6 +26,8 @@ type entryView struct {
 	Explanation string   `json:"explanation"`
 	// FleetUse counts the resources of a fleet approval by their use, and says if only the unused ones have expired.
 	FleetUse string `json:"fleet_use"`
+	// Result is that of the action, with the counts of a fleet. It is empty unless the approval was redeemed.
+	Result string `json:"result"`
 	// Blocked is Status if the council would now deny the pending request, or a redemption of the approval.
 	Blocked string `json:"blocked"`
 	// IsHistoryUnknown means that the request may have been decided or used since this entry.
@@ -39,12 +41,13 @@ type entryView struct {
 	cited    *client.Result
 	citedErr error
 	// decision is the later entry that decided this pending one, or nil.
-	decision *client.Result
+	decision   *client.Result
+	resultWord string
 }
 
 // formatStatusWords returns the words that the page adds to the outcome in a row, and the name of the use.
 func (v *entryView) formatStatusWords() string {
-	return strings.Join(append([]string{v.Status, string(v.Use)}, v.Badges...), "\n")
+	return strings.Join(append([]string{v.Status, string(v.Use), v.resultWord}, v.Badges...), "\n")
 }
 
 // setUse sets the fields that describe the use of the approval in history. It needs Status.
@@ -64,6 +67,31 @@ func (v *entryView) setUse(history *client.History) {
 		}
 	case history.Use != "" && string(history.Use) != v.Status:
 		v.Badges = []string{string(history.Use)}
+	}
+	v.setResult(history)
+}
+
+// setResult adds a badge for a result that was reported, unless Status names it.
+func (v *entryView) setResult(history *client.History) {
+	result, fleet := history.Result, history.Fleet
+	if result == nil {
+		return
+	}
+	v.resultWord = string(result.Result)
+	switch {
+	case fleet != nil:
+		v.Result = fleet.FormatResultCounts()
+		if fleet.SucceededCount > 0 {
+			v.Badges = append(v.Badges, fmt.Sprintf("%d %s", fleet.SucceededCount, client.ResultSucceeded))
+		}
+		if fleet.FailedCount > 0 {
+			v.Badges = append(v.Badges, fmt.Sprintf("%d %s", fleet.FailedCount, client.ResultFailed))
+		}
+	default:
+		v.Result = result.Describe()
+		if result.Result != client.ResultUnreported && string(result.Result) != v.Status {
+			v.Badges = append(v.Badges, string(result.Result))
+		}
 	}
 }
 
@@ -136,6 +164,7 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	view.Status, view.Explanation = status, codec.EscapeText(sentence)
 	view.Requirements, view.Reviewers, view.Remaining = current.Requirements, current.Reviewers, history.FormatRemaining()
 	view.Effects, view.ExpiresAt, view.Policies = current.Effects, current.ExpiresAt, codec.EscapeText(strings.Join(history.ListPolicyIDs(), ", "))
+	view.Attempts = current.Attempts
 	view.setUse(history)
 	if history.Operation != nil && history.Operation.State == describe.OperationEnded {
 		view.ExpiresAt = "" // it may have ended before that time

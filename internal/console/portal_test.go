@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/authenticatortest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -237,7 +238,7 @@ func TestRecoveryFindsTheSigningPasskey(t *testing.T) {
 
 func TestTypeDeclarationsMatchTheViews(t *testing.T) {
 	views := map[string]any{
-		"EntryText": entryView{}.Text, "EntryView": entryView{}, "StepView": stepView{}, "FleetView": client.FleetUse{}, "CertificateView": certificateView{},
+		"EntryText": entryView{}.Text, "EntryView": entryView{}, "StepView": stepView{}, "FleetView": client.FleetUse{}, "FailureView": describe.Failure{}, "CertificateView": certificateView{},
 		"DetailsView": detailsView{}, "SearchView": searchView{}, "Sample": sample{}, "MemberView": memberView{}, "SiteView": siteView{}, "Overview": overview{},
 		"IdentityView": identityView{}, "EnrollmentView": enrollmentView{}, "ChallengeView": challengeView{}, "AssertionBody": assertionBody{}, "SubmissionView": submissionView{},
 	}

@@ -21,6 +21,7 @@ interface EntryText {
   effects: string;
   expires_at: string;
   not_before?: string;
+  attempts?: string;
   signed_with?: string;
 }
 
@@ -30,6 +31,7 @@ interface EntryView extends EntryText {
   badges: string[] | null;
   explanation: string;
   fleet_use: string;
+  result: string;
   blocked: string;
   is_history_unknown: boolean;
   remaining: string;
@@ -46,6 +48,14 @@ interface FleetView {
   revoked_resources: string[];
   unused_resources: string[];
   blocked_resources?: string[];
+  failures?: FailureView[];
+  unreported_resources?: string[];
+}
+
+interface FailureView {
+  resource: string;
+  exit_code: number;
+  attempts_left: number;
 }
 
 interface CertificateView {

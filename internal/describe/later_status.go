@@ -10,7 +10,7 @@ import (
 
 // These are the words for what may become of an approval, of one with an operation, and of a pending request.
 var (
-	LaterUses     = fmt.Sprintln(UseUnused, UsePartlyRedeemed, UseRedeemed, UseRevoked, UseExpired, StatusBlocked)
+	LaterUses     = fmt.Sprintln(UseUnused, UsePartlyRedeemed, UseRedeemed, UseRevoked, UseExpired, StatusBlocked, ResultSucceeded, ResultUnreported, StatusPartlyFailed)
 	laterStates   = fmt.Sprintln(UseApplied, certificate.EffectLease, certificate.EffectFreeze, OperationActive, OperationEnded, LaterUses)
 	laterOutcomes = fmt.Sprintln(certificate.OutcomeApproved, certificate.OutcomeAccepted, certificate.OutcomeDenied, StatusStale, laterStates)
 )

@@ -38,12 +38,26 @@ type Status struct {
 	IsExpired bool
 	// HasOperation means that the approval changed a lease or a freeze, which needs no redemption.
 	HasOperation bool
+	// IsRetriable means that the approval allows several attempts.
+	IsRetriable bool
+	// IsResultPeriodOver means that no redemption can get a result any more.
+	IsResultPeriodOver bool
 
 	// resources is sorted, and nil unless the approval is a fleet's.
 	resources []string
 	states    []byte
 	// blocked is empty, or has a byte for each resource that is not 0 if a lease blocks its redemption.
 	blocked []byte
+	// attempts is nil until a redemption announces a result, and then indexed as states.
+	attempts       []attempt
+	resultDeadline certificate.Timestamp
+}
+
+// NewApprovalStatus is NewStatus with what the decision of approval says.
+func NewApprovalStatus(approval *certificate.Entry, isSelected func(resource string) bool) *Status {
+	status := NewStatus(approval.Request, isSelected)
+	status.IsRetriable = approval.Decision.Attempts > 0
+	return status
 }
 
 // NewStatus returns the status of the approval of request before any use. Of a
@@ -61,24 +75,29 @@ func NewStatus(request *certificate.Request, isSelected func(resource string) bo
 	return &Status{resources: resources, states: make([]byte, len(resources))}
 }
 
-// Apply records an accepted request that cites the approval, and reports whether
-// it used a covered resource. A revocation of the whole takes only the unused ones.
-func (s *Status) Apply(citation *certificate.Request) (hasEffect bool) {
-	states, next := s.states, stateRevokedWithWhole
-	if citation.IsFleetUse() && citation.Resource != "" {
-		index, isCovered := slices.BinarySearch(s.resources, citation.Resource)
+// Apply records an accepted entry that cites the approval, and reports whether it has changed a covered
+// resource. A revocation takes only the unused ones, and the further attempts of the others.
+func (s *Status) Apply(citation *certificate.Entry) (hasEffect bool) {
+	request, first, end, revoked := citation.Request, 0, len(s.states), stateRevokedWithWhole
+	if s.resources != nil && request.Resource != "" {
+		offset, isCovered := slices.BinarySearch(s.resources, request.Resource)
 		if !isCovered {
 			return false
 		}
-		states, next = states[index:index+1], stateRevokedSingly
+		first, end, revoked = offset, offset+1, stateRevokedSingly
 	}
-	if citation.Kind == certificate.RequestRedeem {
-		next = stateRedeemed
-	}
-	for i := range states {
-		if states[i] == stateUnused && citation.Kind.IsUse() {
-			states[i], hasEffect = next, true
+	for offset := first; offset < end; offset++ {
+		switch {
+		case request.Kind == certificate.RequestRedeem:
+			s.applyRedemption(offset, citation)
+		case request.Kind == certificate.RequestResult:
+			s.applyResult(offset, citation)
+		case request.Kind == certificate.RequestRevoke && s.states[offset] == stateUnused:
+			s.states[offset] = revoked
+		case request.Kind != certificate.RequestRevoke || !s.endAttempts(offset):
+			continue
 		}
+		hasEffect = true
 	}
 	return hasEffect
 }
@@ -122,7 +141,10 @@ func (s *Status) GetUse() Use {
 }
 
 // IsOpen reports whether a later entry can still use the approval.
-func (s *Status) IsOpen() bool { return !s.IsExpired && slices.Contains(s.states, stateUnused) }
+func (s *Status) IsOpen() bool {
+	isRetriable := func(last attempt) bool { return last.leftCount > 0 }
+	return !s.IsExpired && (slices.Contains(s.states, stateUnused) || slices.ContainsFunc(s.attempts, isRetriable))
+}
 
 // CountSingleUses returns the number of a fleet's resources that were redeemed or revoked singly.
 func (s *Status) CountSingleUses() int {
@@ -145,6 +167,12 @@ type FleetUse struct {
 	Unused        []string `json:"unused_resources"`
 	// Blocked are those of Unused whose redemption another principal's lease blocks now, if the source knows them.
 	Blocked []string `json:"blocked_resources,omitempty"`
+	// These divide Redeemed by the result of the last attempt.
+	SucceededCount  int       `json:"succeeded_count"`
+	FailedCount     int       `json:"failed_count"`
+	UnreportedCount int       `json:"unreported_count"`
+	Failures        []Failure `json:"failures,omitempty"`
+	Unreported      []string  `json:"unreported_resources,omitempty"`
 }
 
 // GetFleetUse returns nil unless the approval is a fleet's.
@@ -162,6 +190,7 @@ func (s *Status) GetFleetUse() *FleetUse {
 			}
 		case stateRedeemed:
 			fleet.Redeemed = append(fleet.Redeemed, resource)
+			fleet.addResult(s, i)
 		default:
 			fleet.Revoked = append(fleet.Revoked, resource)
 		}

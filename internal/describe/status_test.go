@@ -33,7 +33,7 @@ func TestUseOfAFleet(t *testing.T) {
 		applied := NewStatus(fleet, nil)
 		for step := range strings.FieldsSeq(test.steps) {
 			kind := map[byte]certificate.RequestKind{'+': certificate.RequestRedeem, '-': certificate.RequestRevoke}[step[0]]
-			applied.Apply(&certificate.Request{Kind: kind, Action: fleet.Action, Resource: step[1:]})
+			applied.Apply(&certificate.Entry{Request: &certificate.Request{Kind: kind, Action: fleet.Action, Resource: step[1:]}})
 		}
 		status := NewStatus(fleet, nil)
 		require.NoError(t, status.SetStates(applied.EncodeStates()))

@@ -32,10 +32,14 @@ func NeedsLookup(request *certificate.Request) bool {
 }
 
 // ReadCitedSubject returns the subject of a redemption or a revocation, accepted
-// or denied, that describes its approval. It returns nil for any other entry.
+// or denied, that describes its approval, or of an accepted result. It returns nil for any other entry.
 func ReadCitedSubject(entry *certificate.Entry) *Subject {
 	switch request := entry.Request; {
 	case request == nil || NeedsLookup(request):
+	case request.Kind == certificate.RequestResult:
+		if entry.Decision.Outcome == certificate.OutcomeAccepted { // the signer of a denied one has chosen the names
+			return &Subject{Kind: certificate.RequestAction, Action: request.Action, Resource: request.Resource, BreakGlass: request.Report.IsBreakGlass}
+		}
 	case request.IsFleetUse():
 		if entry.Decision.Reason != certificate.ReasonDigestMismatch {
 			return &Subject{Kind: certificate.RequestAction, Action: request.Action, Resource: request.Resource}

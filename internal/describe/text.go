@@ -3,6 +3,7 @@ package describe
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,6 +39,8 @@ type Text struct {
 	Effects      string `json:"effects"`
 	ExpiresAt    string `json:"expires_at"`
 	NotBefore    string `json:"not_before,omitzero"`
+	// Attempts is empty unless an approval allows several.
+	Attempts string `json:"attempts,omitzero"`
 	// SignedWith is empty unless a FIDO key or a passkey has signed.
 	SignedWith string `json:"signed_with,omitzero"`
 }
@@ -67,7 +70,10 @@ func NewText(index uint64, entry *certificate.Entry, cited *certificate.Request)
 		effects = append(effects, effect.String())
 	}
 	text.Effects = codec.EscapeText(strings.Join(effects, ", "))
-	if decision.ValiditySeconds > 0 {
+	if decision.Attempts > 0 && entry.IsApproval() {
+		text.Attempts = strconv.Itoa(int(decision.Attempts))
+	}
+	if decision.ValiditySeconds > 0 && !entry.AwaitsResult() {
 		text.ExpiresAt = formatTime(entry.ExpiresAt())
 	}
 	return text
@@ -75,7 +81,9 @@ func NewText(index uint64, entry *certificate.Entry, cited *certificate.Request)
 
 func (t *Text) setRequest(request *certificate.Request, cited *Subject) {
 	t.Principal, t.ID, t.Kind, t.Action = request.Principal, request.ID.String(), request.Kind.String(), request.Kind.String()
-	t.Justification = codec.EscapeText(request.Justification)
+	if !request.AnnouncesResult() {
+		t.Justification = codec.EscapeText(request.Justification)
+	}
 	if request.BreakGlass {
 		t.Flags = "break-glass"
 	}
@@ -98,6 +106,9 @@ func (t *Text) setRequest(request *certificate.Request, cited *Subject) {
 		t.setResources(subject)
 		t.Resource, t.Parameters = cmp.Or(t.Resource, t.Target), codec.EscapeText(strings.TrimSpace(request.Verdict()+" "+subject.Action))
 	}
+	if request.Report != nil {
+		t.Parameters += " " + request.Report.Describe()
+	}
 }
 
 func (t *Text) setResources(subject *Subject) {
@@ -114,6 +125,7 @@ var citationVerbs = map[certificate.RequestKind]struct{ infinitive, past string 
 	certificate.RequestCancel: {"cancel", "cancelled"},
 	certificate.RequestRedeem: {"redeem", "redeemed"},
 	certificate.RequestRevoke: {"revoke", "revoked"},
+	certificate.RequestResult: {"report", "reported"},
 }
 
 // FormatStep returns escaped text that says what entry, which holds a request, did in a history.
@@ -123,6 +135,8 @@ func FormatStep(entry *certificate.Entry) string {
 	object := ""
 	if request.Kind == certificate.RequestReview {
 		object = ": " + request.Verdict()
+	} else if request.Report != nil {
+		object = fmt.Sprintf(" that the action on %s %s", codec.EscapeText(request.Resource), request.Report.Describe())
 	} else if request.IsFleetUse() {
 		object = " " + cmp.Or(codec.EscapeText(request.Resource), "every unused resource")
 	}

@@ -61,6 +61,7 @@ type obligations struct {
 	operation                      Operation
 	isBreakGlass                   bool
 	passkeyLimit                   int
+	attempts                       uint8
 }
 
 // hasObligations reports whether an approval under the permit has a limit or an effect.
@@ -85,6 +86,10 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 		if name == maxDelayAnnotation && s.rulesVersion >= certificate.Rules5 {
 			isObligation = true
 			compiled.maxDelaySeconds, err = parseSeconds(value, maxMaxDelay)
+		}
+		if name == attemptsAnnotation && s.rulesVersion >= certificate.Rules5 {
+			isObligation = true
+			compiled.attempts, err = parseAttempts(value)
 		}
 		switch {
 		case err != nil:
@@ -112,7 +117,7 @@ func isDescriptive(annotation string) bool {
 }
 
 func newUnknownAnnotationError(name string) error {
-	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze, @break_glass, @passkeys or @max_delay; "+
+	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze, @break_glass, @passkeys, @max_delay or @attempts; "+
 		"if it is only a note for readers, rename it to @%s_%.80[1]s", name, noteAnnotation)
 }
 

@@ -41,6 +41,8 @@ type Result struct {
 	// PasskeyLimit is the number of signatures, of the request and its approvals, that one portal
 	// may supply. It is 0 unless every satisfied permit has @passkeys. A forbid does not change it.
 	PasskeyLimit int
+	// Attempts is the number of redemptions of each resource, or 0 for one.
+	Attempts uint8
 
 	// deniedRequirements combines the reviewers of the satisfied permits, unless IsAllowed.
 	deniedRequirements []certificate.Requirement
@@ -323,6 +325,7 @@ func combinePermits(permits []*rule, request *Request) Result {
 			return failure
 		}
 	}
+	result.Attempts = findAttempts(permits)
 	result.ValiditySeconds = cmp.Or(result.ValiditySeconds, uint32(DefaultValidity/time.Second))
 	result.ReviewSeconds = cmp.Or(result.ReviewSeconds, uint32(DefaultReviewPeriod/time.Second))
 	if request.BreakGlass {

@@ -261,7 +261,7 @@ func (f *Fleet) Evaluate(request Request, visit func(resource string, result *Re
 	if !f.isComplete {
 		return Result{Reason: certificate.ReasonPolicyError, Errors: []string{"the resources cost too much to evaluate"}}
 	}
-	combined, merged := Result{IsAllowed: true}, map[*Result]bool{}
+	combined, merged := Result{IsAllowed: true, Attempts: certificate.MaxAttempts}, map[*Result]bool{}
 	var requirements []certificate.Requirement
 	passkeyLimit := math.MaxInt
 	for resource, result := range f.EvaluateEach(request) {
@@ -297,7 +297,7 @@ func (f *Fleet) Evaluate(request Request, visit func(resource string, result *Re
 
 // merge adds an allowed result, without its quotas and operation.
 func (r *Result) merge(other *Result) {
-	r.Reason = other.Reason
+	r.Reason, r.Attempts = other.Reason, min(r.Attempts, other.Attempts)
 	r.ValiditySeconds, r.ReviewSeconds = MinSeconds(r.ValiditySeconds, other.ValiditySeconds), MinSeconds(r.ReviewSeconds, other.ReviewSeconds)
 	for _, id := range other.PolicyIDs {
 		if i, exists := slices.BinarySearch(r.PolicyIDs, id); !exists {

@@ -47,6 +47,8 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 		return e.decideReviewOrCancel(principal, request)
 	case certificate.RequestRedeem, certificate.RequestRevoke:
 		return e.decideUse(principal, input)
+	case certificate.RequestResult:
+		return e.decideResult(request)
 	case certificate.RequestEvidence:
 		if index, ok := e.members.findEarlierEvidence(input.evidence, e.Rules()); ok {
 			return denyBecauseOf(certificate.ReasonAlreadyConvicted, index)
@@ -111,7 +113,7 @@ func (e *executor) concludeAction(request *certificate.Request, result *verdict)
 		return e.denyByPolicy(&result.Result)
 	}
 	decision := certificate.Decision{
-		Outcome: certificate.OutcomeApproved, Reason: result.Reason, PolicyIDs: result.PolicyIDs,
+		Outcome: certificate.OutcomeApproved, Reason: result.Reason, PolicyIDs: result.PolicyIDs, Attempts: result.Attempts,
 		ValiditySeconds: e.addWaitSeconds(request, policy.MinSeconds(result.ValiditySeconds, request.ValiditySeconds)),
 	}
 	if result.fleet != nil {

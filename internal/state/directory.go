@@ -32,9 +32,12 @@ type Directory struct {
 	fleets table[*fleetApproval] // by makePendingKey, until the approval expires
 	// fleetSize is the sum of getStoredSize over fleets.
 	fleetSize int
+	// retriableFleetCount is the number of fleets whose attempts are not 0.
+	retriableFleetCount int
 
 	recentApprovals recentApprovals
 	singleUses      singleUses
+	openAttempts    openAttempts
 
 	uploads table[[]byte]                  // by makeUploadKey
 	uses    table[use]                     // by citedApproval.useKey, until the approval expires

@@ -26,6 +26,8 @@ type fleetApproval struct {
 	reviewers []string
 	// isLeaseExempt is indexed as resources. It is empty if no resource is exempt, and for an approval from before Rules4.
 	isLeaseExempt []bool
+	// attempts is certificate.Decision.Attempts.
+	attempts uint8
 
 	possibleRequirements atomic.Pointer[requirementsRecord]
 }
@@ -162,6 +164,8 @@ func (e *executor) applyFleetApproval(input *Input, decision *certificate.Decisi
 			approval.isLeaseExempt = append(approval.isLeaseExempt, isLeaseExempt(operation))
 		}
 	}
+	approval.attempts = decision.Attempts
+	e.retriableFleetCount += min(int(approval.attempts), 1)
 	e.fleets.put(makePendingKey(request.Principal, request.ID), approval, addSeconds(e.time, decision.ValiditySeconds))
 	return nil
 }
@@ -185,6 +189,7 @@ func (d *Directory) pruneFleets() {
 		}
 		d.fleets.remove(key)
 		d.fleetSize -= approval.input.getStoredSize()
+		d.retriableFleetCount -= min(int(approval.attempts), 1)
 	}
 }
 

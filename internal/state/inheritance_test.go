@@ -256,7 +256,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 		},
 		"serves only approvals of the predecessor, which the successor never redeems": {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "rules5Index", "switchRecords",
-			"approverScanReports", "approverScanLength", "recentApprovals", "singleUses", "searchRoots",
+			"approverScanReports", "approverScanLength", "recentApprovals", "singleUses", "searchRoots", "openAttempts", "retriableFleetCount",
 		},
 		"ends only approvals, which are not inherited":      {"discontinuityReports", "discontinuityIndex"},
 		"describes the clocks of the predecessor's members": {"timeLagReports", "timeLag"},

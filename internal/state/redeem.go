@@ -21,7 +21,15 @@ const (
 // carries its entry.
 type use struct {
 	isRevoked bool
-	index     uint64
+	// attemptsLeft is the number of redemptions that may follow this one if it fails. If hasFailed, it is not 0.
+	attemptsLeft uint8
+	hasFailed    bool
+	index        uint64
+}
+
+// prevents reports whether u leaves nothing for a later use. A revocation can end the further attempts before a result.
+func (u use) prevents(cited *citedApproval) bool {
+	return !u.hasFailed && (u.attemptsLeft == 0 || !cited.isRevocation)
 }
 
 // citedApproval is the approval that a redemption or a revocation cites.
@@ -39,6 +47,10 @@ type citedApproval struct {
 	// effects are those of an approval of a single resource. isLeaseExempt replaces them for a resource of a fleet.
 	effects       []certificate.Effect
 	isLeaseExempt bool
+	// attempts is certificate.Decision.Attempts.
+	attempts uint8
+	// isRevocation describes the request that cites the approval.
+	isRevocation bool
 }
 
 // citeApproval cites the approval of a single resource in entry, which is at index.
@@ -47,7 +59,7 @@ func citeApproval(entry *certificate.Entry, index uint64) citedApproval {
 	return citedApproval{
 		request: entry.Request, index: index, expiry: entry.ExpiresAt(), reviewers: entry.Decision.Reviewers,
 		resource: entry.Request.Resource, useKey: string(key[:]), wholeKey: string(key[:]),
-		effects: entry.Decision.Effects,
+		effects: entry.Decision.Effects, attempts: entry.Decision.Attempts,
 	}
 }
 
@@ -64,7 +76,7 @@ func (d *Directory) citeFleet(target *certificate.Target, action, resource strin
 	}
 	cited = citedApproval{
 		fleet: fleet, request: &fleet.input.request, index: fleet.index, expiry: found.expiry, reviewers: fleet.reviewers,
-		resource: resource, useKey: string(key[:]), wholeKey: string(key[:]),
+		resource: resource, useKey: string(key[:]), wholeKey: string(key[:]), attempts: fleet.attempts,
 	}
 	if resource != "" {
 		offset, isApproved := slices.BinarySearch(fleet.resources, resource)
@@ -78,11 +90,15 @@ func (d *Directory) citeFleet(target *certificate.Target, action, resource strin
 }
 
 // findCitedApproval returns the reason to deny input, or 0.
-func (d *Directory) findCitedApproval(input *Input) (citedApproval, certificate.Reason) {
-	if request := &input.request; request.IsFleetUse() {
-		return d.citeFleet(&request.Target, request.Action, request.Resource)
+func (d *Directory) findCitedApproval(input *Input) (cited citedApproval, denial certificate.Reason) {
+	request := &input.request
+	if request.IsFleetUse() {
+		cited, denial = d.citeFleet(&request.Target, request.Action, request.Resource)
+	} else {
+		cited = input.approval.cited
 	}
-	return input.approval.cited, 0
+	cited.isRevocation = request.Kind == certificate.RequestRevoke
+	return cited, denial
 }
 
 func isOwnRevocation(request *certificate.Request) bool {
@@ -150,15 +166,19 @@ func (d *Directory) findEarlierUse(cited *citedApproval) (earlier use, ok bool) 
 		}
 	}
 	found, ok := d.uses.get(cited.useKey, d.time)
+	ok = ok && found.value.prevents(cited)
 	switch {
 	case ok:
 	case cited.useKey != cited.wholeKey:
 		found, ok = d.uses.get(cited.wholeKey, d.time)
 	case cited.resource == "" && d.uses.countPrefix(cited.wholeKey) == cited.request.Resources.Len():
 		for _, found := range d.uses.scan(cited.wholeKey) {
+			if !found.value.prevents(cited) {
+				return use{}, false
+			}
 			// From Rules4, a fleet counts as revoked only if none of its resources was redeemed.
-			if earlier = found.value; !earlier.isRevoked || d.Rules() < certificate.Rules4 {
-				break
+			if earlier.index == 0 || earlier.isRevoked && d.Rules() >= certificate.Rules4 {
+				earlier = found.value
 			}
 		}
 		return earlier, true
@@ -200,6 +220,9 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		if e.time < cited.request.NotBefore {
 			return denyBecauseOf(certificate.ReasonForbidden, cited.index)
 		}
+	}
+	if e.opensAttempt(request) {
+		decision.ValiditySeconds = uint32(certificate.ResultPeriod.Seconds())
 	}
 	return decision
 }
@@ -301,7 +324,10 @@ func (e *executor) applyUse(input *Input) error {
 	if request.Kind == certificate.RequestRedeem {
 		e.layer.hasRedemption = true
 	}
-	value := use{request.Kind == certificate.RequestRevoke, e.logSize}
+	value := use{isRevoked: cited.isRevocation, index: e.logSize}
+	if e.opensAttempt(request) {
+		value.attemptsLeft = e.startAttempt(request, &cited)
+	}
 	switch {
 	case e.isSingleUse(&cited):
 		e.singleUses.add(newSingleUse(cited.expiry, cited.index, value))

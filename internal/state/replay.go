@@ -87,7 +87,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 	// Most entries change nothing but the window, and need no parsing.
 	isInert := summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction &&
 		summary.Outcome != certificate.OutcomePending && !summary.HasEffects && !summary.IsFleet()
-	if !isInert && !e.replaySingleUse(&summary) {
+	if !isInert && !e.replaySingleUse(&summary) && !e.replayResult(&summary) {
 		if err := e.parseAndApply(encoded, summary.Request); err != nil {
 			return err
 		}
@@ -208,17 +208,19 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 		if pending != nil {
 			return e.applyAcceptedProposal(pending)
 		}
-		return e.applyAccepted(input)
+		return e.applyAccepted(input, decision)
 	}
 	return nil
 }
 
-func (e *executor) applyAccepted(input *Input) error {
+func (e *executor) applyAccepted(input *Input, decision *certificate.Decision) error {
 	switch request := &input.request; request.Kind {
 	case certificate.RequestReview:
 		return e.applyReview(request)
 	case certificate.RequestRedeem, certificate.RequestRevoke:
 		return e.applyUse(input)
+	case certificate.RequestResult:
+		return e.applyResult(request, decision.Attempts)
 	case certificate.RequestUpload:
 		e.applyUpload(request)
 	case certificate.RequestGovernance:

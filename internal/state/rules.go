@@ -140,6 +140,9 @@ func (d *Directory) checkRequestNames(request *certificate.Request) error {
 	if request.NotBefore != 0 && d.Rules() < certificate.Rules5 {
 		return fmt.Errorf("a later use window needs rules version %d, and the council uses version %d", certificate.Rules5, d.Rules())
 	}
+	if request.Kind > certificate.RequestEvidence && d.Rules() < certificate.Rules5 {
+		return fmt.Errorf("a request of the kind %s needs rules version %d, and the council uses version %d", request.Kind, certificate.Rules5, d.Rules())
+	}
 	if request.IsFleet() {
 		return certificate.ValidateCanonicalAction(request.Action)
 	}

@@ -41,7 +41,9 @@ func newSingleUse(expiry certificate.Timestamp, approvalIndex uint64, value use)
 	return row
 }
 
-func (u singleUse) unpackUse() use { return use{u.packedUse&1 == 1, u.approvalIndex + u.packedUse>>1} }
+func (u singleUse) unpackUse() use {
+	return use{isRevoked: u.packedUse&1 == 1, index: u.approvalIndex + u.packedUse>>1}
+}
 
 func compareSingleUses(a, b singleUse) int {
 	if a.expiry != b.expiry {
@@ -175,21 +177,24 @@ func readSingleUses(input *cryptobyte.String, add func(singleUse)) bool {
 	return true
 }
 
-// isSingleUse reports whether the next use of cited is a row of singleUses.
+// isSingleUse reports whether the next use of cited is a row of singleUses, whose rows never change.
 func (d *Directory) isSingleUse(cited *citedApproval) bool {
-	return cited.fleet == nil && d.Rules() >= certificate.Rules5 && d.singleUses.hasCapacity()
+	return cited.fleet == nil && cited.attempts == 0 && d.Rules() >= certificate.Rules5 && d.singleUses.hasCapacity()
 }
 
 // replaySingleUse applies the entry at e.logSize without parsing it, if that is a use with a citation, and reports whether
 // it has. It must do what applyUse does. Such entries are nearly half of a log, and a replay applies them on one core.
 func (e *executor) replaySingleUse(summary *certificate.EntrySummary) bool {
 	citation, ok := summary.PeekCitation()
-	if !ok || e.Rules() < certificate.Rules5 || !e.singleUses.hasCapacity() {
+	if !ok || e.Rules() < certificate.Rules5 || !e.singleUses.hasCapacity() || certificate.MayHaveAttempts(citation.Entry) {
 		return false
 	}
 	expiry, ok := certificate.PeekApproval(citation.Entry)
 	if ok && summary.Outcome == certificate.OutcomeAccepted {
-		e.singleUses.add(newSingleUse(expiry, citation.Index, use{summary.RequestKind == certificate.RequestRevoke, e.logSize}))
+		if summary.AnnouncesResult() && !e.replayAttempt(summary, citation.Index) {
+			return false
+		}
+		e.singleUses.add(newSingleUse(expiry, citation.Index, use{isRevoked: summary.RequestKind == certificate.RequestRevoke, index: e.logSize}))
 	}
 	return ok
 }

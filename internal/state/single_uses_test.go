@@ -38,7 +38,7 @@ func TestSingleUsesMatchAMapInEveryBranch(t *testing.T) {
 			next.table.prune(next.now, 512)
 			for range rapid.SampledFrom([]int{1, rowBufferLength - 1, 2 * rowBufferLength}).Draw(t, "row count") {
 				approvalCount++
-				row := newSingleUse(next.now+certificate.Timestamp(1+approvalCount*37%100), approvalCount, use{approvalCount%3 == 0, approvalCount * 5})
+				row := newSingleUse(next.now+certificate.Timestamp(1+approvalCount*37%100), approvalCount, use{isRevoked: approvalCount%3 == 0, index: approvalCount * 5})
 				next.model[approvalCount] = row
 				next.table.add(row)
 			}
@@ -48,7 +48,7 @@ func TestSingleUsesMatchAMapInEveryBranch(t *testing.T) {
 			for index := range approvalCount + 1 {
 				row, isUsed := current.model[index]
 				found, ok := current.table.find(row.expiry, index)
-				if ok && (!isUsed || found != use{index%3 == 0, index * 5}) || !ok && isUsed && current.now < row.expiry {
+				if ok && (!isUsed || found != use{isRevoked: index%3 == 0, index: index * 5}) || !ok && isUsed && current.now < row.expiry {
 					t.Fatalf("find returned %+v and %t for approval %d at time %d, whose row is %+v", found, ok, index, current.now, row)
 				}
 			}

@@ -26,7 +26,7 @@ import (
 //	           ‖ rejoins: list32<id: u8 ‖ nonce: hash ‖ sealed_epoch: u64 ‖ refill_time: time>
 //	           ‖ list32<pending>
 //	           ‖ uploads: table<payload: bytes16>
-//	           ‖ uses: table<is_revoked: bool ‖ index: u64>
+//	           ‖ uses: table<state: u8, as useRedeemed and the next constants define ‖ from useAwaitsResult on: attempts_left: u8 ‖ index: u64>
 //	           ‖ quotas: table<list<time>>
 //	           ‖ leases: table<holder: bytes8 ‖ index: u64>
 //	           ‖ freezes: table<nothing> ‖ proposers: table<nothing>
@@ -99,10 +99,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		found.value.write(builder)
 	}
 	d.uploads.write(builder, func(part []byte) { codec.AddBytes16(builder, part) })
-	d.uses.write(builder, func(u use) {
-		codec.AddBool(builder, u.isRevoked)
-		builder.AddUint64(u.index)
-	})
+	d.uses.write(builder, func(u use) { u.write(builder) })
 	d.quotas.write(builder, func(uses []certificate.Timestamp) {
 		codec.AddList(builder, uses, func(expiry *certificate.Timestamp, builder *cryptobyte.Builder) { builder.AddUint64(uint64(*expiry)) })
 	})
@@ -161,7 +158,7 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 			*part = bytes.Clone(*part)
 			return ok
 		}) &&
-		d.uses.read(input, func(u *use) bool { return codec.ReadBool(input, &u.isRevoked) && input.ReadUint64(&u.index) }) &&
+		d.uses.read(input, func(u *use) bool { return u.read(input) }) &&
 		d.quotas.read(input, func(uses *[]certificate.Timestamp) bool {
 			return codec.ReadList(input, uses, math.MaxUint16, func(expiry *certificate.Timestamp, input *cryptobyte.String) bool {
 				return codec.ReadInt64(input, expiry)

@@ -26,8 +26,10 @@ type snapshotSection struct {
 var snapshotSections = []snapshotSection{
 	approverScanLengthSection,
 	approverScanReportSection,
+	fleetAttemptSection,
 	keyActivationSection,
 	logVerificationSection,
+	openAttemptSection,
 	operationStartSection,
 	provenApprovalSection,
 	recentApprovalSection,

@@ -51,6 +51,9 @@ function createResourceList(names, focusKey) {
   return lines.length > 0 && setFocusKey(createElement("pre", { tabIndex: 0 }, ...lines), focusKey);
 }
 
+/** @param {FailureView} failure */
+const formatFailure = (failure) => `${failure.resource} (exit code ${failure.exit_code}, attempts left: ${failure.attempts_left})`;
+
 /**
  * @param {Omit<DetailsView, "certificate">} entry
  * @param {boolean} hasButtons
@@ -64,7 +67,11 @@ function createFields(entry, hasButtons) {
     "Action": createField(entry.action),
     "Resource": createField(entry.resource),
     "Resources": entry.resources && !entry.fleet && createResourceList(entry.resources.split("\n"), "resources"),
+    "Result": entry.result,
+    "Failed": entry.fleet && createResourceList((entry.fleet.failures ?? []).map(formatFailure), "failed"),
     "Redeemed": entry.fleet && createResourceList(entry.fleet.redeemed_resources, "redeemed"),
+    "Without a result": entry.fleet && entry.fleet.unreported_resources?.length !== entry.fleet.redeemed_resources.length &&
+      createResourceList(entry.fleet.unreported_resources ?? [], "unreported"),
     "Revoked": entry.fleet && createResourceList(entry.fleet.revoked_resources, "revoked"),
     "Unused": entry.fleet && createResourceList(entry.fleet.unused_resources, "unused"),
     "Blocked by a lease": entry.fleet && createResourceList(entry.fleet.blocked_resources ?? [], "blocked"),
@@ -74,6 +81,7 @@ function createFields(entry, hasButtons) {
     "Justification": createProse(entry.justification),
     "Policies": createField(entry.policies),
     "Reviewers": entry.reviewers,
+    "Attempts allowed": entry.attempts,
     "Effects": createField(entry.effects),
     "Signed with": entry.signed_with,
     "Not before (UTC)": entry.not_before,

@@ -71,7 +71,9 @@ func NewDevices(recorder *Recorder, requesters []SiteClient, mix workload.UseMix
 	}
 	for index, principal := range workload.GetPopulation().Devices {
 		shared, signer := d.clients[index%len(d.clients)], newUseSigner(principal, council.ID())
-		d.devices = append(d.devices, &device{shared, signer, enforce.New(shared.Client, signer, pinPath)})
+		guard := enforce.New(shared.Client, signer, pinPath)
+		guard.OmitsResults = true
+		d.devices = append(d.devices, &device{shared, signer, guard})
 	}
 	return d, nil
 }

@@ -986,8 +986,11 @@ type GetHistoryRequest struct {
 	// If not 0, the uses of an unexpired fleet approval count only below this index,
 	// so that members agree on them. A member with fewer entries is not ready.
 	FleetEndIndex uint64 `protobuf:"varint,3,opt,name=fleet_end_index,json=fleetEndIndex,proto3" json:"fleet_end_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also returns the requests of the kinds that a client of the first four releases cannot
+	// parse, such as results, and describes them in Progress. fleet_end_index also limits results.
+	IncludesRules5Requests bool `protobuf:"varint,4,opt,name=includes_rules5_requests,json=includesRules5Requests,proto3" json:"includes_rules5_requests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetHistoryRequest) Reset() {
@@ -1039,6 +1042,13 @@ func (x *GetHistoryRequest) GetFleetEndIndex() uint64 {
 		return x.FleetEndIndex
 	}
 	return 0
+}
+
+func (x *GetHistoryRequest) GetIncludesRules5Requests() bool {
+	if x != nil {
+		return x.IncludesRules5Requests
+	}
+	return false
 }
 
 // A member can leave entries out, so take the union of f + 1 responses, or of a
@@ -1149,8 +1159,15 @@ type Progress struct {
 	// For an unexpired approval that started a lease or a freeze, the number of
 	// its resources on which that is in force.
 	ActiveResourceCount *uint32 `protobuf:"varint,12,opt,name=active_resource_count,json=activeResourceCount,proto3,oneof" json:"active_resource_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Empty, or one item for each resource of a fleet approval, about its last redemption. The
+	// states are 0 none or no result announced, 1 no result yet, 2 succeeded and 3 failed.
+	AttemptStates []byte  `protobuf:"bytes,13,opt,name=attempt_states,json=attemptStates,proto3" json:"attempt_states,omitempty"`
+	AttemptsLeft  []byte  `protobuf:"bytes,14,opt,name=attempts_left,json=attemptsLeft,proto3" json:"attempts_left,omitempty"`
+	ExitCodes     []int32 `protobuf:"zigzag32,15,rep,packed,name=exit_codes,json=exitCodes,proto3" json:"exit_codes,omitempty"`
+	// A redemption lacks the result that it announced, and the time to report it has ended.
+	IsResultPeriodOver bool `protobuf:"varint,16,opt,name=is_result_period_over,json=isResultPeriodOver,proto3" json:"is_result_period_over,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1265,6 +1282,34 @@ func (x *Progress) GetActiveResourceCount() uint32 {
 		return *x.ActiveResourceCount
 	}
 	return 0
+}
+
+func (x *Progress) GetAttemptStates() []byte {
+	if x != nil {
+		return x.AttemptStates
+	}
+	return nil
+}
+
+func (x *Progress) GetAttemptsLeft() []byte {
+	if x != nil {
+		return x.AttemptsLeft
+	}
+	return nil
+}
+
+func (x *Progress) GetExitCodes() []int32 {
+	if x != nil {
+		return x.ExitCodes
+	}
+	return nil
+}
+
+func (x *Progress) GetIsResultPeriodOver() bool {
+	if x != nil {
+		return x.IsResultPeriodOver
+	}
+	return false
 }
 
 // Cause is a reason code with the details that no entry records.
@@ -3641,18 +3686,19 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x10omit_transitions\x18\x04 \x01(\bR\x0fomitTransitions\"^\n" +
 	"\vGetResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"v\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xb0\x01\n" +
 	"\x11GetHistoryRequest\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
 	"startIndex\x12&\n" +
-	"\x0ffleet_end_index\x18\x03 \x01(\x04R\rfleetEndIndex\"\xb4\x01\n" +
+	"\x0ffleet_end_index\x18\x03 \x01(\x04R\rfleetEndIndex\x128\n" +
+	"\x18includes_rules5_requests\x18\x04 \x01(\bR\x16includesRules5Requests\"\xb4\x01\n" +
 	"\x12GetHistoryResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
 	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\x12)\n" +
-	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xcd\x04\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xeb\x05\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -3668,7 +3714,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05cause\x18\n" +
 	" \x01(\v2\x11.bulwark.v1.CauseR\x05cause\x12+\n" +
 	"\x11blocked_resources\x18\v \x01(\fR\x10blockedResources\x127\n" +
-	"\x15active_resource_count\x18\f \x01(\rH\x00R\x13activeResourceCount\x88\x01\x01B\x18\n" +
+	"\x15active_resource_count\x18\f \x01(\rH\x00R\x13activeResourceCount\x88\x01\x01\x12%\n" +
+	"\x0eattempt_states\x18\r \x01(\fR\rattemptStates\x12#\n" +
+	"\rattempts_left\x18\x0e \x01(\fR\fattemptsLeft\x12\x1d\n" +
+	"\n" +
+	"exit_codes\x18\x0f \x03(\x11R\texitCodes\x121\n" +
+	"\x15is_result_period_over\x18\x10 \x01(\bR\x12isResultPeriodOverB\x18\n" +
 	"\x16_active_resource_count\"\xcd\x01\n" +
 	"\x05Cause\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1d\n" +

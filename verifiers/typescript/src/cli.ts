@@ -36,7 +36,9 @@ function verifyFile({ councilPath, certificatePath, "signer-key": keyPath, "use-
     verifyRequestSignature(entry.request, council.id, parsePrincipalKey(readFileSync(keyPath, "utf8")));
   }
   const id = entry.request && formatId(entry.request.id);
-  console.log(JSON.stringify({ id, index: Number(certificate.index), kind: approvalPath && entry.request?.kind, outcome, signer_count: certificate.signerCount }));
+  const report = entry.request?.report;
+  const result = report && { result: report.hasSucceeded ? "succeeded" : "failed", exit_code: report.exitCode };
+  console.log(JSON.stringify({ id, index: Number(certificate.index), kind: approvalPath && entry.request?.kind, outcome, ...result, signer_count: certificate.signerCount }));
   if (!approvalPath) console.error("Revocation and use were not checked.");
   return exitCodes[outcome];
 }

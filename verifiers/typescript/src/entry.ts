@@ -11,7 +11,7 @@ const reasons = [
   "reviewer_denied", "review_expired", "cancelled", "not_pending", "digest_mismatch", "self_review", "not_reviewer",
   "already_reviewed", "not_requester", "approval_expired", "already_redeemed", "approval_revoked", "requester_inactive",
   "not_administrator", "missing_part", "invalid_change", "governance_lockout", "already_convicted", "stale_proposal",
-  "resource_not_approved",
+  "resource_not_approved", "no_open_attempt", "not_redeemer",
 ] as const;
 
 /** How far the local clock may be behind the time of an approval, in microseconds. */
@@ -24,8 +24,15 @@ function readTag(reader: Reader): string {
   return reader.readBytes(1, 64).toString();
 }
 
+/** Separates the terms of a decision that approves or accepts from the list that a pending one uses for its reviewers. */
+function cutTerms(outcome: Outcome, requirements: { role: string; count: number }[]) {
+  const [term] = requirements;
+  const hasTerms = (outcome === "approved" || outcome === "accepted") && requirements.length === 1 && term?.role === "attempts" && term.count > 0;
+  return hasTerms ? { attempts: term.count, requirements: [] } : { attempts: 0, requirements };
+}
+
 function readDecision(reader: Reader) {
-  return {
+  const decision = {
     outcome: reader.readEnum("outcome", outcomes),
     reason: reader.readEnum("reason", reasons),
     effects: reader.readList(1, 8, () => ({
@@ -40,6 +47,7 @@ function readDecision(reader: Reader) {
     reviewers: reader.readList(1, 16, readTag),
     relatedIndex: reader.readUint64(),
   };
+  return { ...decision, ...cutTerms(decision.outcome, decision.requirements) };
 }
 
 function isOutcomeValid(entryKind: "request" | "decision", requestKind: Request["kind"], outcome: Outcome): boolean {

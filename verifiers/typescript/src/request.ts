@@ -1,6 +1,6 @@
 import { concatBytes, decodeText, encodeUint, ensure, hashBytes, InvalidError, Reader } from "./bytes.js";
 
-const requestKinds = ["action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence"] as const;
+const requestKinds = ["action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence", "result"] as const;
 const maxContextDepth = 8;
 const maxFleetSize = 2000;
 
@@ -87,6 +87,10 @@ function readTarget(reader: Reader) {
   return { principal: readName(reader), id: readId(reader), digest: reader.readFixed(32) };
 }
 
+function readReport(reader: Reader) {
+  return { redemptionIndex: reader.readUint64(), isBreakGlass: reader.readBool(), hasSucceeded: reader.readBool(), exitCode: reader.readFixed(4).readInt32BE() };
+}
+
 function readPayload(reader: Reader): Buffer {
   const payload = reader.readBytes(2);
   ensure(payload.length > 0, "payload or certificate is empty");
@@ -113,6 +117,8 @@ function readBody(reader: Reader, kind: (typeof requestKinds)[number], isFleet: 
     case "redeem":
     case "revoke":
       return { kind, target: readTarget(reader), certificate: readPayload(reader) };
+    case "result":
+      return { kind, target: readTarget(reader), action: readLabel(reader, 128), resource: readLabel(reader, 255), report: readReport(reader) };
     case "governance": {
       const payload = reader.readBytes(2);
       const parts = reader.readList(2, 256, () => reader.readFixed(32));

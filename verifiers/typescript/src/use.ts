@@ -19,12 +19,23 @@ export function parseCitation(field: Buffer): Citation {
   return parseExactly(field, field.subarray(0, 4).toString("latin1") === "BWCI" ? readCitation : readCertificate);
 }
 
+/** Throws InvalidError unless the accepted result in `entry` repeats the approval's own fields, and leaves fewer attempts than that has. */
+function checkResult({ request, decision }: Entry, approved: Entry, approvalIndex: bigint) {
+  ensure(request?.report && decision && approved.request && approved.decision, "entry is not a result");
+  const resources = approved.request.resources ?? [approved.request.resource];
+  ensure(request.action === approved.request.action && resources.includes(request.resource) && request.report.isBreakGlass === approved.request.isBreakGlass,
+    "the result is accepted for an action or a resource that is not approved");
+  ensure(decision.relatedIndex === approvalIndex && request.report.redemptionIndex > approvalIndex, `the result is not of a redemption of entry ${approvalIndex}`);
+  ensure(decision.attempts === 0 || (!request.report.hasSucceeded && decision.attempts < approved.decision.attempts), "the result leaves attempts that the approval lacks");
+}
+
 /**
- * Returns the outcome of the redemption or revocation in `use`. Throws InvalidError unless it cites `approval`,
- * which the caller has verified, or if it is accepted outside the use window or for a resource that is not approved.
+ * Returns the outcome of the redemption, revocation or result in `use`. Throws InvalidError unless it cites `approval`,
+ * which the caller has verified, or if a use is accepted outside the use window or for a resource that is not approved.
  */
-export function checkUse({ time, request, decision }: Entry, approval: Citation) {
-  ensure((request?.kind === "redeem" || request?.kind === "revoke") && request.target && decision, "entry is neither a redemption nor a revocation");
+export function checkUse(use: Entry, approval: Citation) {
+  const { time, request, decision } = use;
+  ensure((request?.kind === "redeem" || request?.kind === "revoke" || request?.kind === "result") && request.target && decision, "entry is no redemption, revocation or result");
   const approved = parseEntry(approval.entry);
   ensure(approved.request && approved.decision?.outcome === "approved", `entry ${approval.index} is not an approval`);
   ensure(request.target.digest.equals(approved.request.digest), `the ${request.kind} request is for another approval than entry ${approval.index}`);
@@ -32,7 +43,9 @@ export function checkUse({ time, request, decision }: Entry, approval: Citation)
     const cited = parseCitation(request.certificate);
     ensure(cited.index === approval.index && cited.entry.equals(approval.entry), `the ${request.kind} request cites another leaf than entry ${approval.index}`);
   }
-  if (decision.outcome === "accepted") {
+  if (decision.outcome === "accepted" && request.kind === "result") {
+    checkResult(use, approved, approval.index);
+  } else if (decision.outcome === "accepted") {
     ensure(time < approved.time + BigInt(approved.decision.validitySeconds) * 1_000_000n, "the use is accepted after the approval's expiry");
     ensure(request.resource === undefined || approved.request.resources?.includes(request.resource), "the use is accepted for a resource that is not approved");
   }

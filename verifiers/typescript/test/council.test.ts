@@ -124,6 +124,10 @@ test("a use cites its approval", () => {
   assert.deepEqual([verifyUse(approvalPath), verifyUse(otherPath)], [0, 1]);
   obtainCertificate("device-0", "redeem", approvalPath);
   assert.equal(verifyUse(approvalPath), 3);
+  obtainCertificate("device-0", "redeem", "--result-follows", otherPath);
+  const { index } = JSON.parse(spawnSync(process.execPath, [cliPath, "verify", "--use-of", otherPath, councilPath, certificatePath]).stdout.toString());
+  obtainCertificate("device-0", "result", "--redemption", String(index), "--exit-code", "2", otherPath);
+  assert.deepEqual([verifyUse(otherPath), verifyUse(approvalPath)], [0, 1]);
 });
 
 test("approval for a later window", () => {

@@ -64,6 +64,11 @@ for (const vector of entries) {
       [decision.outcome, decision.reason, decision.validitySeconds, decision.policyIds, decision.reviewers],
       [expected.decision.outcome, expected.decision.reason, expected.decision.validity_seconds ?? 0,
         expected.decision.policy_ids ?? [], expected.decision.reviewers ?? []]);
+    assert.deepEqual([decision.attempts, decision.requirements], [expected.decision.attempts ?? 0, expected.decision.requirements ?? []]);
+    const report = expected.request.report;
+    assert.deepEqual(request.report, report && {
+      redemptionIndex: BigInt(report.redemption_index), isBreakGlass: report.approved_break_glass ?? false, hasSucceeded: report.succeeded, exitCode: report.exit_code,
+    });
   });
 }
 
@@ -87,6 +92,14 @@ test("a citation names exactly one leaf", () => {
   assert.equal(checkUse(use, approval), "accepted");
   assert.throws(() => checkUse(use, { ...approval, index: 8n }), /another leaf/);
   assert.throws(() => checkUse({ ...use, time: use.time + 900_000_000n }, approval), /expiry/);
+});
+
+test("a result leaves no attempt that its approval lacks", () => {
+  const findEntry = (name: string) => decodeHex(entries.find((vector: { name: string }) => vector.name === name).entry);
+  const result = parseEntry(findEntry("failure that leaves attempts"));
+  assert.equal(checkUse(result, { entry: findEntry("approval with attempts"), index: 7n }), "accepted");
+  assert.throws(() => checkUse(result, { entry: findEntry("approval"), index: 7n }), /leaves attempts/);
+  assert.throws(() => checkUse(result, { entry: findEntry("approval with attempts"), index: 6n }), /not of a redemption/);
 });
 
 test("council file", () => {

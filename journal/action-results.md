@@ -1,0 +1,45 @@
+# Results and further attempts
+
+## Problem
+
+The log ended at the redemption, so a failed firmware push looked like a successful one, and each failed unit of a fleet needed a new review.
+
+## How a result finds its redemption
+
+A command can outlast its approval, whose rows end with the use window. A result must still be accepted only from the redeemer, and once.
+
+| Option | Verdict |
+|---|---|
+| It cites the redemption's leaf, as a use cites its approval | Rejected. That leaf repeats the approval, so a result would be the largest of the three entries, would need proof entries, and would still need a row to be accepted once. |
+| The row of the use names the redeemer | Rejected. It ends with the approval, and 4 million rows would each grow by a name. |
+| A row for each open attempt, with a hash of what the result must repeat | Chosen. The result removes the row, so the table holds only the actions that are running. |
+
+The result repeats the action, the resource and the break-glass flag, which the hash binds. Search, the index and the exports therefore need no lookup for it.
+Whether a resource may be redeemed again is in the row of its use. Dropping an open attempt, as a flood can, thus loses a report and permits nothing.
+
+## Announcing a result
+
+Released devices and `bulwark redeem` never report. If every redemption opened an attempt, their rows would displace the others. `audit report` would also
+hold each of their rows for 24 hours, which at 300 requests a second is a hundred passes over each day, by estimate. So a redemption says whether a result follows.
+
+## What released programs parse
+
+| New information | Options that they refuse | Encoding |
+|---|---|---|
+| The announcement | A flag. Their `get` would fail for every approval that a new device has redeemed. | The justification `result follows`, which no command had set on a redemption |
+| The count of attempts | A longer decision, or a new effect. One annotation would stop every device that is not upgraded. | An item of `requirements`, which an approval never had |
+| The result | A new kind of request | Members leave it out unless the client asks |
+
+Reading the count from the policy in force at the failure was rejected: a replay follows entries without evaluating the policy, and an auditor could not see what was approved.
+
+## Rules
+
+| Question | Choice | Why |
+|---|---|---|
+| A revocation while an attempt runs | Accepted, if another could follow | It would otherwise get `already_redeemed`, and the failure would then reopen what its requester had tried to stop. |
+| Permits without `@attempts` | Count as 1 only with reviewers or a quota | "The lowest that is set" lets a broad permit waive a review. "Every permit" makes a plain one, which would approve again anyway, disable the feature. |
+| An HTTP call without an answer, or with 502 or 504 | Unreported | The service may have acted, and a reported failure would let it act twice. |
+| A retry right after an HTTP failure | The response waits up to 2 s for the result, if attempts are allowed | A map of pending results in the guard would not cover a second proxy. |
+| A wrong result | A logged denial | A refusal would depend on a row that can end between admission and the block. |
+
+`proxy` used to log a redemption after a dry run that was denied as `already_redeemed`, since that denial was permanent. With attempts it is not, and that redemption could have used an attempt without a call. It is now skipped for such approvals.
