@@ -336,6 +336,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [mixed-old-fleet-ignores-reviewer](bug-mixed-old-fleet-ignores-reviewer.md): Part of a fleet of rules version 2 outlived its suspended reviewer
 - [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
 - [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
+- [nearly-late-leader-stays](bug-nearly-late-leader-stays.md): A leader that is always nearly late stays, and exceeds its p99
 - [new-id-ignores-log-time](bug-new-id-ignores-log-time.md): The council refused every ID from `new-id` in a log that was ahead
 - [new-mirror-hides-staleness](bug-new-mirror-hides-staleness.md): In a log that was ahead, a new copy of a stale source passed as current
 - [new-monitor-misses-halt](bug-new-monitor-misses-halt.md): A new audit missed a halt once the clock had reached the last block
