@@ -244,7 +244,7 @@ A model that did not write the port read each test of the simulator, the pacemak
 | sim `TestMemberThatHearsNoQuorumPassesNothingOn` | A partition causes no more traffic | Restored as ordering `TestOriginWithoutAQuorumSendsOneBatch` |
 | sim `TestNewConnectionToTheLeaderCarriesTheWaitingRequests` | A lost connection causes no complaint | Restored as ordering `TestNewConnectionToTheLeaderCarriesTheTimedQCs`. A lost inline input goes in a batch after 2d. |
 | sim `TestFollowerKeepsForwardsOnlyUntilALeaderCommits`, `TestNewLeaderProposesOneBlockOfBacklogUntilItsFirstCommit` | The start of a view | Restored as ordering `TestNextLeaderKeepsInlineInputsAndOpensItsWindowGradually`. A follower keeps at most 192 units of an origin. |
-| sim `TestMemberDropsItsRelayWhenABlockIsSlowToCommit`, `TestMemberDropsItsRelayWhenATimedInputIsSlow` | A relay cannot cause a complaint | Restored as `TestMemberWithoutCutsOrItsRelaysQCsCommitsAndDoesNotComplain`, beside the attack `relays delay commit QCs` |
+| sim `TestMemberDropsItsRelayWhenABlockIsSlowToCommit`, `TestMemberDropsItsRelayWhenATimedInputIsSlow` | A relay cannot cause a complaint | Restored as `TestMemberWithoutCutsOrItsRelaysQCsCommitsAndDoesNotComplain`, beside the attack `relays delay commit QCs`. A member that does not vote may now keep its relay, and asks its peers for the QCs. |
 | sim `TestPeerThatMakesProgressGetsNoResentProposal` | A slow link is not loaded with copies | Restored as `TestPeerThatMakesProgressGetsEachCutAtMostTwice`. The second copy comes from another peer. |
 | sim `TestRelayedProposalsDoNotThrottleAnHonestRelay` | No attack makes honest members throttle each other | Each of the attacks on ordering now checks that, and one has the largest fetches. |
 | sim `TestUnexecutableProposalsDoNotRaiseTheTimeouts` | Useless work earns the leader no time | Restored as the attack `cuts after a gap name forged batches` |

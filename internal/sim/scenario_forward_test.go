@@ -90,7 +90,7 @@ func TestMemberWithoutCutsOrItsRelaysQCsCommitsAndDoesNotComplain(t *testing.T) 
 		return to == member && from == relay && isMessageOfType[*wire.QC](from, to, message) || to == member && from.id == 0 && isMessageOfType[*wire.Cut](from, to, message)
 	})
 	s.requireLongestWait([]*node{member}, 20*time.Millisecond, time.Second, 250*time.Millisecond)
-	s.require(!member.process.route.UsesRelay(relay.id) && !hasComplained, "another route and no complaint")
+	s.require(!hasComplained, "no complaint")
 }
 
 // Its link from the leader is slow, not lossy, and more copies there would slow it further.
