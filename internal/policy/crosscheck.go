@@ -189,15 +189,16 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 	return problems
 }
 
+var digitRemover = strings.NewReplacer("0", "", "1", "", "2", "", "3", "", "4", "", "5", "", "6", "", "7", "", "8", "", "9", "")
+
 // findSimilarName returns the first of names that name is likely a misspelling
 // of. Names that differ only in digits, such as tier1 and tier2, are not similar.
 func findSimilarName(name string, names []string) (similar string, ok bool) {
 	if name == "" || slices.Contains(names, name) {
 		return "", false
 	}
-	removeDigits := strings.NewReplacer("0", "", "1", "", "2", "", "3", "", "4", "", "5", "", "6", "", "7", "", "8", "", "9", "").Replace
 	for _, other := range names {
-		if strings.EqualFold(name, other) || removeDigits(name) != removeDigits(other) && isOneEditApart(strings.ToLower(name), strings.ToLower(other)) {
+		if strings.EqualFold(name, other) || isOneEditApart(strings.ToLower(name), strings.ToLower(other)) && digitRemover.Replace(name) != digitRemover.Replace(other) {
 			return other, true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/cedar-policy/cedar-go/types"
@@ -71,28 +72,29 @@ func (s *Set) listPermits(r *rule) (permits []*rule) {
 }
 
 func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
-	principalNames, resourceNames := slices.Sorted(maps.Keys(registry.Principals)), slices.Sorted(maps.Keys(registry.Resources))
+	principals := slices.SortedFunc(maps.Values(registry.Principals), func(a, b *Principal) int { return strings.Compare(a.Name, b.Name) })
+	resourceNames := slices.Sorted(maps.Keys(registry.Resources))
 	for _, r := range s.rules {
 		readsPrincipal, readsResource := r.readsAttributes(principalVariable), r.readsAttributes(resourceVariable)
 		if !readsPrincipal && !readsResource {
 			continue
 		}
 		permits := s.listPermits(r)
-		registeredNames := r.selectResources(slices.Clone(resourceNames), permits)
+		registeredNames := r.selectResources(slices.Clone(findPrefixRange(resourceNames, string(r.resource.entity.ID))), permits)
 		inheritingNames := r.selectResources(r.listInheritingResources(registry, permits), permits)
 		var examples *attributeExamples
 		if r.mayRestrict() {
 			examples = &attributeExamples{r, registry, slices.Concat(registeredNames, inheritingNames), map[entityRead]types.Value{}}
 		}
 		if readsPrincipal {
-			for _, name := range principalNames {
-				principal := registry.Principals[name]
+			cache := r.newFailureCache(principalVariable, examples)
+			for _, principal := range principals {
 				isInScope := func(r *rule) bool { return r.principal.matchesPrincipal(principal) }
 				if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
 					continue
 				}
-				for _, err := range r.listFailures(principalVariable, Request{Principal: principal}, examples) {
-					problems = append(problems, r.newFailureProblem(err, principalVariable, name))
+				for _, err := range cache.listFailures(Request{Principal: principal}) {
+					problems = append(problems, r.newFailureProblem(err, principalVariable, principal.Name))
 				}
 			}
 		}
@@ -115,6 +117,13 @@ func (r *rule) newFailureProblem(err error, variable types.String, name string) 
 	_, isMismatch := errors.AsType[typeMismatchError](err)
 	text := fmt.Sprintf("policy %q can fail (%v) for these %ss", r.id, err, string(variable))
 	return Problem{Text: text, Subject: name, BlocksChange: isMismatch && r.mayRestrict()}
+}
+
+// findPrefixRange returns the part of the sorted names that starts with prefix.
+func findPrefixRange(names []string, prefix string) []string {
+	start, _ := slices.BinarySearch(names, prefix)
+	names = names[start:]
+	return names[:sort.Search(len(names), func(i int) bool { return !strings.HasPrefix(names[i], prefix) })]
 }
 
 // selectResources deletes from names those that are outside the scope of r, or of all of permits.
@@ -146,18 +155,13 @@ func (r *rule) findResourceProblems(registry *Registry, names, inheritingNames [
 		kind, _, _ := strings.Cut(name, string(resourceSeparator))
 		return kind
 	}
+	cache, nobody := r.newFailureCache(resourceVariable, examples), &Principal{}
 	check := func(name string) []error {
-		return r.listFailures(resourceVariable, Request{Principal: &Principal{}, Resource: name, Environment: registry}, examples)
+		return cache.listFailures(Request{Principal: nobody, Resource: name, Environment: registry})
 	}
-	readsName := r.resourcePath || r.hierarchy || len(r.listLiteralNames(resourceType)) > 0
-	failures, passingKinds := map[certificate.Context][]error{}, map[string]bool{}
+	passingKinds := map[string]bool{}
 	for _, name := range names {
-		attributes := registry.Resources[name].Attributes
-		errs, isCached := failures[attributes]
-		if !isCached || readsName {
-			errs = check(name)
-			failures[attributes] = errs
-		}
+		errs := check(name)
 		if _, hasAttribute := errors.AsType[typeMismatchError](errors.Join(errs...)); len(errs) == 0 || hasAttribute {
 			passingKinds[getKind(name)] = true
 		}
@@ -173,7 +177,7 @@ func (r *rule) findResourceProblems(registry *Registry, names, inheritingNames [
 			}
 		}
 	}
-	if len(failures) == 0 && len(problems) == 0 {
+	if len(names) == 0 && len(problems) == 0 {
 		if errs := check(string(r.resource.entity.ID)); len(errs) > 0 {
 			return []Problem{{Text: fmt.Sprintf("policy %q can fail (%v), and no resource in its scope is registered", r.id, errs[len(errs)-1])}}
 		}

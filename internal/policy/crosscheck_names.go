@@ -34,22 +34,32 @@ var (
 // findMisspelledNames reports the actions and resources by which a forbid, or a permit with reviewers, misses the permitted requests.
 func (s *Set) findMisspelledNames(resources map[string]*Resource) (problems []Problem) {
 	resourceNames := slices.Sorted(maps.Keys(resources))
+	testedActions, testedResources := s.listTestedNamesByRule(actionType), s.listTestedNamesByRule(resourceType)
 	for _, r := range s.rules {
 		if !r.isForbid && len(r.requirements) == 0 {
 			continue
 		}
 		permits := slices.DeleteFunc(slices.Clone(s.rules), func(other *rule) bool { return other.isForbid || other == r })
 		actionPermits := append([]*rule{{actions: []string{ActionRedeem, ActionRevoke, ActionReview}}}, permits...)
-		texts := slices.Concat(actionNameSpace.listMisspellings(r, actionPermits, s.rules, nil), r.listImpossibleAncestors())
+		texts := slices.Concat(actionNameSpace.listMisspellings(r, actionPermits, testedActions, nil), r.listImpossibleAncestors())
 		// Permits for similar resources, such as gate-a and gate-b, are common.
 		if r.isForbid {
-			texts = slices.Concat(texts, resourceNameSpace.listMisspellings(r, permits, s.rules, resourceNames), r.listExactGroups(actionPermits))
+			texts = slices.Concat(texts, resourceNameSpace.listMisspellings(r, permits, testedResources, resourceNames), r.listExactGroups(actionPermits))
 		}
 		for _, text := range texts {
 			problems = append(problems, Problem{Text: fmt.Sprintf("policy %q %s", r.id, text), BlocksChange: true})
 		}
 	}
 	return problems
+}
+
+// listTestedNamesByRule returns the result of listTestedNames at the number of each rule.
+func (s *Set) listTestedNamesByRule(entityType types.EntityType) [][]string {
+	names := make([][]string, len(s.rules))
+	for i, r := range s.rules {
+		names[i] = r.listTestedNames(entityType)
+	}
+	return names
 }
 
 func (n nameSpace) isWithin(inner, outer string) bool {
@@ -62,15 +72,15 @@ func (n nameSpace) covers(permit *rule, name string) bool {
 	return scope == nil || slices.ContainsFunc(scope, func(permitted string) bool { return n.isWithin(name, permitted) || n.isWithin(permitted, name) })
 }
 
-// listMisspellings compares the names in r with those in permits, in all of rules, and in the sorted registeredNames.
-func (n nameSpace) listMisspellings(r *rule, permits, rules []*rule, registeredNames []string) (texts []string) {
-	for _, name := range r.listTestedNames(n.entityType) {
+// listMisspellings compares the names in r with those in permits, in all of namesByRule, and in the sorted registeredNames.
+func (n nameSpace) listMisspellings(r *rule, permits []*rule, namesByRule [][]string, registeredNames []string) (texts []string) {
+	for _, name := range namesByRule[r.number] {
 		if strings.Contains(name, "*") {
 			texts = append(texts, fmt.Sprintf("names %s::%q, but a name has no wildcard; use `in` with an ancestor, or `like`", n.entityType, name))
 			continue
 		}
 		if slices.ContainsFunc(permits, func(permit *rule) bool { return n.covers(permit, name) }) {
-			if similar, ok := n.findSimilarNameInUse(name, r, rules, registeredNames); ok {
+			if similar, ok := n.findSimilarNameInUse(name, r, namesByRule, registeredNames); ok {
 				texts = append(texts, fmt.Sprintf("names %s::%q, which nothing else names; a similar name is %q", n.entityType, name, similar))
 			}
 			continue
@@ -100,34 +110,27 @@ func (n nameSpace) findSimilarPrefix(name string, permits []*rule) (prefix strin
 	return "", false
 }
 
-// findSimilarNameInUse serves a name of r that a permit on a group or an ancestor covers, whatever its spelling. If no other of rules names
+// findSimilarNameInUse serves a name of r that a permit on a group or an ancestor covers, whatever its spelling. If no other rule names
 // it and no registered name is within it, it returns the prefix of such a name that differs from it by one misspelled word.
-func (n nameSpace) findSimilarNameInUse(name string, r *rule, rules []*rule, registeredNames []string) (prefix string, ok bool) {
-	var policyNames []string
-	for _, other := range rules {
-		if other != r {
-			policyNames = append(policyNames, other.listTestedNames(n.entityType)...)
-		}
-	}
+func (n nameSpace) findSimilarNameInUse(name string, r *rule, namesByRule [][]string, registeredNames []string) (prefix string, ok bool) {
+	policyNames := slices.Concat(slices.Concat(namesByRule[:r.number]...), slices.Concat(namesByRule[r.number+1:]...))
 	separator := string(n.separator)
 	segments := strings.Split(name, separator)
 	// Only the first segment that no name in use has can be the misspelled one.
 	for index, segment := range segments {
 		parent := strings.Join(append(segments[:index:index], ""), separator)
-		isInUse, similar := false, ""
-		for _, names := range [][]string{policyNames, registeredNames} {
-			for _, other := range names {
-				rest, isSibling := strings.CutPrefix(other, parent)
-				otherSegment, _, _ := strings.Cut(rest, separator)
-				isInUse = isInUse || isSibling && otherSegment == segment
-				if isSibling && !isInUse && similar == "" && isMisspelledWord(segment, otherSegment) {
-					similar = parent + otherSegment
-				}
+		ancestor := parent + segment
+		isUse := func(other string) bool { return n.isWithin(other, ancestor) }
+		if slices.ContainsFunc(policyNames, isUse) || slices.ContainsFunc(findPrefixRange(registeredNames, ancestor), isUse) {
+			continue
+		}
+		for _, other := range slices.Concat(policyNames, findPrefixRange(registeredNames, parent)) {
+			rest, isSibling := strings.CutPrefix(other, parent)
+			if otherSegment, _, _ := strings.Cut(rest, separator); isSibling && isMisspelledWord(segment, otherSegment) {
+				return parent + otherSegment, true
 			}
 		}
-		if !isInUse {
-			return similar, similar != ""
-		}
+		break
 	}
 	return "", false
 }
