@@ -35,8 +35,9 @@ func (r clockReport) measureAge(now time.Time) time.Duration {
 // isPastExpiry reports whether the use window of approval has ended for the member at the local time now.
 func (r clockReport) isPastExpiry(approval *certificate.Entry, now time.Time) bool {
 	memberTime := r.wall
-	// The council's time has omitted nothing since the step, so it ages a later approval correctly.
-	if r.steppedAt != 0 && approval.Time.Sub(r.steppedAt) > maxBlockTimeError {
+	// The council's time has omitted nothing since the step, so it ages a later approval correctly. A use window
+	// that starts at NotBefore is a time of day and not an age, and the council's time would reach it too late.
+	if r.steppedAt != 0 && approval.Time.Sub(r.steppedAt) > maxBlockTimeError && approval.Request.NotBefore <= approval.Time {
 		memberTime = r.council
 	}
 	return memberTime.Add(r.measureAge(now)).Sub(approval.ExpiresAt()) > maxBlockTimeError

@@ -77,6 +77,20 @@ func TestApprovalFromAfterASuspensionIsUsable(t *testing.T) {
 	})
 }
 
+func TestLaterUseWindowEndsByTheWallClocksAfterASuspension(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.suspendHosts()
+		f.client = f.Connect(client.Options{})
+		request := apitest.NewOpening(20)
+		request.NotBefore = certificate.TimestampOf(time.Now())
+		approval := apitest.Submit(t, f.client, "eng-0000", request, certificate.OutcomeApproved)
+		checkDenial(t, f.redeem(approval.Certificate), certificate.ReasonForbidden) // the log has not reached the window
+		time.Sleep(suspension + 10*time.Second)
+		require.Equal(t, "the wall clock is past the expiry", time.Now().After(approval.Entry.ExpiresAt().Time()), true)
+		checkDenial(t, f.redeem(approval.Certificate), certificate.ReasonApprovalExpired)
+	})
+}
+
 func TestFaultyMemberCannotHideASuspension(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		approval := f.approve()
