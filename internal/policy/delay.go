@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -38,4 +39,39 @@ func checkDelay(permits []*rule, delay time.Duration) (denial Result, isDenied b
 		denial.PolicyIDs = append(denial.PolicyIDs, permit.id)
 	}
 	return denial, len(denial.PolicyIDs) > 0
+}
+
+// splitByPrincipal returns request for Principal alone, and for LaterPrincipal alone.
+func splitByPrincipal(request Request) (current, later Request) {
+	current, later = request, request
+	later.Principal = request.LaterPrincipal
+	current.LaterPrincipal, later.LaterPrincipal = nil, nil
+	return current, later
+}
+
+// evaluateForBothPrincipals allows request only if both sets of roles do, with the obligations of the permits that either satisfies.
+// The current roles alone would let an approval outlast a grant, and the later ones alone would let it precede one.
+func (s *Set) evaluateForBothPrincipals(request Request) Result {
+	currentRequest, laterRequest := splitByPrincipal(request)
+	result, later := s.Evaluate(currentRequest), s.Evaluate(laterRequest)
+	requirements := mergeRequirements(slices.Clone(result.GetPermitRequirements()), later.GetPermitRequirements())
+	passkeyLimit := min(result.PasskeyLimit, later.PasskeyLimit)
+	switch {
+	case result.IsAllowed && later.IsAllowed:
+		result.merge(&later) // neither has a quota or an operation
+	case result.IsAllowed:
+		result = later
+		result.Errors = append(result.Errors, fmt.Sprintf("at the start of the use window, %s has the roles %q", request.Principal.Name, request.LaterPrincipal.Roles))
+	}
+	if !result.IsAllowed {
+		result.deniedRequirements = requirements
+	}
+	result.PasskeyLimit = passkeyLimit
+	return result
+}
+
+func (s *Set) estimateForBothPrincipals(request Request, limit time.Duration) Work {
+	currentRequest, laterRequest := splitByPrincipal(request)
+	current, later := s.EstimateWork(currentRequest, limit), s.EstimateWork(laterRequest, limit)
+	return Work{Duration: current.Duration + later.Duration, RowCount: max(current.RowCount, later.RowCount)}
 }

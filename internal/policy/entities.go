@@ -84,6 +84,8 @@ type Request struct {
 	BreakGlass bool
 	// Delay is 0 unless the request asks for a later use window, whose start is then Time.
 	Delay time.Duration
+	// LaterPrincipal is nil unless Principal has other roles at the start of that window. The request is then evaluated for both.
+	LaterPrincipal *Principal
 	// Key describes the signature of Principal.
 	Key SigningKey
 	// FleetSize is the number of resources of a fleet request, or of the one

@@ -100,6 +100,9 @@ func (e *evaluation) release() {
 
 // Evaluate decides request.
 func (s *Set) Evaluate(request Request) Result {
+	if request.LaterPrincipal != nil {
+		return s.evaluateForBothPrincipals(request)
+	}
 	e := startEvaluation(request)
 	defer e.release()
 	s.findCandidates(e)
@@ -109,6 +112,9 @@ func (s *Set) Evaluate(request Request) Result {
 // EvaluateForAnyTime is Evaluate, unless a policy whose scope matches request may read the
 // request's time. Apart from freezes, the result then holds for every request.Time.
 func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
+	if request.LaterPrincipal != nil {
+		return result, false
+	}
 	e := startEvaluation(request)
 	defer e.release()
 	s.findCandidates(e)

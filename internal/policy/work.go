@@ -37,6 +37,9 @@ type Work struct {
 // that the matching policies read. The bound depends on neither request.Time nor
 // freezes. It returns early once Duration exceeds limit.
 func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
+	if request.LaterPrincipal != nil {
+		return s.estimateForBothPrincipals(request, limit)
+	}
 	e := startEvaluation(request)
 	defer e.release()
 	return s.estimateCandidates(e, s.findCandidates(e), limit, false)
@@ -44,6 +47,9 @@ func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 
 // BoundWork returns the result of EstimateWork, or a larger one that satisfies isSmall, which is quicker to find.
 func (s *Set) BoundWork(request Request, limit time.Duration, isSmall func(Work) bool) Work {
+	if request.LaterPrincipal != nil {
+		return s.estimateForBothPrincipals(request, limit)
+	}
 	e := startEvaluation(request)
 	defer e.release()
 	scopeCount := s.findCandidates(e)

@@ -87,12 +87,15 @@ func (d *Directory) newActionRequest(principal *Principal, request *certificate.
 		Key: principal.describeSignature(request),
 	}
 	if request.NotBefore != 0 {
-		return delayRequest(evaluated, request)
+		return d.delayRequest(evaluated, principal, request)
 	}
 	return evaluated
 }
 
 func (e *executor) decideAction(principal *Principal, input *Input) certificate.Decision {
+	if denial := e.checkSignerAtWindowStart(principal, &input.request); denial != 0 {
+		return deny(denial)
+	}
 	result := e.evaluateAction(principal, input)
 	if len(result.Requirements) == 0 {
 		return e.concludeAction(&input.request, &result)

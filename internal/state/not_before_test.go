@@ -70,6 +70,64 @@ func TestPolicyReadsTheStartOfTheUseWindow(t *testing.T) {
 	h.submit("ann", newDelayedAction("night", midnight), certificate.ReasonNoPermit) // a start in the past is no way back
 }
 
+func TestLaterUseWindowNeedsTheRolesOfBothTimes(t *testing.T) {
+	t.Parallel()
+	const rotaPolicy = `
+permit (principal in Role::"on-call", action == Action::"open", resource);
+permit (principal, action == Action::"close", resource);
+forbid (principal in Role::"on-leave", action == Action::"close", resource);
+permit (principal, action == Action::"push", resource);
+@reviewers("1 engineer") permit (principal in Role::"on-leave", action == Action::"push", resource);`
+	for _, isFleet := range []bool{false, true} {
+		h := newHarness(t, setPolicy(rotaPolicy))
+		shift, laterShift := h.newPeriod(0, time.Hour), h.newPeriod(2*time.Hour, 3*time.Hour)
+		h.applyChanges(setGrants("ann", "on-call", shift, laterShift), setGrants("bob", "on-call", laterShift), setGrants("dee", "on-leave", laterShift))
+		submit := func(principal, action string, start certificate.Timestamp, expected certificate.Reason) *result {
+			t.Helper()
+			request := newAction(action, gate)
+			if isFleet {
+				request = newFleet(action, gate)
+			}
+			request.NotBefore = start
+			return h.submit(principal, request, expected)
+		}
+		submit("ann", "open", shift.ExpiresAt-1, permitted)
+		submit("ann", "open", shift.ExpiresAt, certificate.ReasonNoPermit)
+		submit("ann", "open", laterShift.StartsAt, permitted)
+		submit("ann", "close", shift.ExpiresAt, permitted)
+		submit("bob", "open", laterShift.StartsAt, certificate.ReasonNoPermit)
+		submit("dee", "close", laterShift.StartsAt-1, permitted)
+		submit("dee", "close", laterShift.StartsAt, certificate.ReasonForbidden)
+		h.review("bob", submit("dee", "push", laterShift.StartsAt, reviewRequired), true, reviewed)
+	}
+}
+
+func TestSecondEvaluationOfALaterUseWindowIsCharged(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(delayPolicy))
+	shift := h.newPeriod(0, time.Hour)
+	h.applyChanges(setGrants("ann", "on-call", shift))
+	estimate := func(start certificate.Timestamp) time.Duration {
+		directory := h.leader.Directory()
+		principal, _ := directory.FindPrincipal("ann")
+		return directory.estimateEvaluation(directory.newActionRequest(principal, h.sign("ann", newDelayedAction("night", start)).Request()))
+	}
+	if once, twice := estimate(shift.ExpiresAt-1), estimate(shift.ExpiresAt); twice <= once {
+		t.Errorf("two evaluations are estimated at %s, expected more than the %s of one", twice, once)
+	}
+}
+
+func TestSignerMustOutlastTheStartOfTheUseWindow(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(delayPolicy))
+	period := h.newPeriod(0, time.Hour)
+	h.applyChanges(setPeriod("ann", period), setKeyPeriod("bob", "bob", period))
+	for principal, reason := range map[string]certificate.Reason{"ann": certificate.ReasonPrincipalInactive, "bob": certificate.ReasonKeyInactive} {
+		h.submit(principal, newDelayedAction("open", period.ExpiresAt-1), permitted)
+		h.submit(principal, newDelayedAction("open", period.ExpiresAt), reason)
+	}
+}
+
 func TestEarlierRulesRefuseNotBefore(t *testing.T) {
 	t.Parallel()
 	h := newHarnessWithRules(t, certificate.Rules4)

@@ -123,7 +123,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 	switch {
 	case entry.Kind == certificate.EntryDecision:
 		result = m.decidePending(entry)
-	case m.isInactive(request.Principal), request.Assertion != nil && !m.mayPasskeySign(request):
+	case m.isInactive(request.Principal), m.expiresBeforeUseWindow(request), request.Assertion != nil && !m.mayPasskeySign(request):
 		result = denied
 	case request.BreakGlass && !hasRole(request.Principal, "responder"):
 		result = denied

@@ -62,6 +62,12 @@ func (m *model) isInactive(name string) bool {
 	return m.isSuspended[name] || m.now < period.StartsAt || period.ExpiresAt != 0 && m.now.Add(m.timeLag) >= period.ExpiresAt
 }
 
+// expiresBeforeUseWindow reports whether the period of the principal of request ends by its NotBefore.
+func (m *model) expiresBeforeUseWindow(request *certificate.Request) bool {
+	expiresAt := m.periods[request.Principal].ExpiresAt
+	return expiresAt != 0 && request.NotBefore >= expiresAt
+}
+
 // mayPasskeySign states the policy's one @passkeys, for a load that has one portal and whose passkeys never ask for that action.
 func (m *model) mayPasskeySign(request *certificate.Request) bool {
 	pending := m.pending[requestKey{request.Target.Principal, request.Target.ID}]
