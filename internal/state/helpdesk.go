@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +14,7 @@ import (
 // help desk enrolls and revokes keys. Its staff could enroll a key of their own under another name, so:
 //
 //  1. An enrollment needs helpdeskSettings.threshold of them, and the owner can read it.
-//  2. An enrolled key signs no review before its Key.ReviewsFrom.
+//  2. Before its Key.ReviewsFrom, an enrolled key signs no review, and suspends none of the keys with which the owner could suspend it.
 //  3. No principal has both a built-in role and an enrolled key that administrators have not confirmed.
 
 const (
@@ -126,7 +127,7 @@ func (e *executor) decideDelegatedRequest(principal *Principal, input *Input) ce
 	isSelfSuspension := len(changes) == 1 && changes[0].Kind == certificate.ChangeSuspend && changes[0].Name == principal.Name
 	var err error
 	if isSelfSuspension {
-		err = principal.checkSuspensionHasEffect(changes[0].Keys)
+		err = cmp.Or(principal.checkSuspensionHasEffect(changes[0].Keys), e.checkEnrolledKeySuspension(principal.findKey(request.KeyID), changes[0].Keys))
 	} else {
 		err = e.checkHelpdeskScope(principal, changes)
 	}
@@ -263,6 +264,16 @@ func (e *executor) hasKeyPassedReviewDelay(principal *Principal, review *certifi
 	e.details = append(e.details, fmt.Sprintf("key %s was enrolled by the help desk, and counts for reviews from %s",
 		key.PublicKey.Fingerprint(), key.ReviewsFrom.Time().UTC().Format(time.RFC3339)))
 	return false
+}
+
+// checkEnrolledKeySuspension applies rule 2 to the suspension of publicKeys that signingKey has signed.
+func (d *Directory) checkEnrolledKeySuspension(signingKey *Key, publicKeys []certificate.PrincipalKey) error {
+	isOtherKey := func(publicKey certificate.PrincipalKey) bool { return publicKey != signingKey.PublicKey }
+	if d.time >= signingKey.ReviewsFrom || !slices.ContainsFunc(publicKeys, isOtherKey) {
+		return nil
+	}
+	return fmt.Errorf("key %s was enrolled by the help desk, and until %s can suspend only itself or the whole principal; ask the help desk to revoke another key",
+		signingKey.PublicKey.Fingerprint(), signingKey.ReviewsFrom.Time().UTC().Format(time.RFC3339))
 }
 
 // checkEnrolledKeys applies rule 3 to r, the result of changes.

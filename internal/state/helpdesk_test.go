@@ -42,6 +42,28 @@ func TestEnrolledKeyRequestsAtOnceAndReviewsAfterTheDelay(t *testing.T) {
 	h.submitInput(h.signWith(key, "bob", newReview(pending, true)), certificate.ReasonPermitted)
 }
 
+func TestEnrolledKeySuspendsNoOtherKeyBeforeTheDelay(t *testing.T) {
+	h := newHelpdeskHarness(t, certificate.Rules5)
+	suspend := func(keyName string, expected certificate.Reason, suspendedKeyNames ...string) {
+		t.Helper()
+		h.submitInput(h.signWith(deriveSigner(keyName), "bob", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "bob", suspendedKeyNames...))), expected)
+	}
+	enroll := func(keyName string) {
+		h.review("desk-1", h.proposeEnrollment("bob", keyName), true, certificate.ReasonReviewed)
+	}
+	for _, keyName := range []string{"bob-2", "bob-3", "bob-4"} {
+		enroll(keyName)
+	}
+	suspend("bob-2", certificate.ReasonNotAdministrator, "bob")
+	suspend("bob-2", certificate.ReasonNotAdministrator, "bob-2", "bob")
+	suspend("bob", certificate.ReasonPermitted, "bob-2")
+	suspend("bob-3", certificate.ReasonPermitted, "bob-3")
+	h.commit(defaultEnrollmentDelay)
+	suspend("bob-4", certificate.ReasonPermitted, "bob")
+	enroll("bob-5")
+	suspend("bob-5", certificate.ReasonPermitted)
+}
+
 func TestHelpdeskChangesNothingButTheKeysOfOrdinaryPrincipals(t *testing.T) {
 	h := newHelpdeskHarness(t, certificate.Rules5)
 	later := certificate.Period{StartsAt: h.now().Add(day)}
