@@ -23,8 +23,11 @@ func (e *ProposalError) Error() string {
 
 // Submit is CheckProposal and then SubmitUnchecked.
 func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
-	// The submission repeats a refusal of the signer or the request, and only there is it final.
-	if err := c.CheckProposal(ctx, signer, request); err != nil && !errors.Is(err, ErrRefused) {
+	err := c.CheckProposal(ctx, signer, request)
+	// A refusal of the check can end before the submission, as when the key is added, so no new proposal is signed after one.
+	// A retry or a review needs the answer of the submission, which alone is final.
+	isNewProposal := request.Kind == certificate.RequestGovernance && request.ID == certificate.RequestID{}
+	if err != nil && (isNewProposal || !errors.Is(err, ErrRefused)) {
 		return nil, err
 	}
 	return c.SubmitUnchecked(ctx, signer, request)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -59,6 +61,34 @@ func TestProposalThatDisablesARestrictionIsNeitherProposedNorApproved(t *testing
 					t.Errorf("the overruled proposal is %s, expected accepted", outcome)
 				}
 			})
+		})
+	}
+}
+
+func TestProposalIsNotSignedAfterARefusalOfItsCheck(t *testing.T) {
+	for _, principal := range []string{"admin-0", "admin-1"} { // the proposer and a reviewer
+		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+			council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
+			c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), client.NewSigner(principal, apitest.NewSigner("unregistered"))
+			proposal := *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)}, ""))[0]
+			pending := require.Value(c.SubmitUnchecked(ctx, apitest.NewSigner("admin-0"), proposal)).Entry.Request
+			errs := make(chan error, 1)
+			go func() {
+				var err error
+				if principal == pending.Principal {
+					_, err = c.Submit(ctx, signer, proposal)
+				} else {
+					_, err = c.Review(ctx, signer, pending, true, "")
+				}
+				errs <- err
+			}()
+			time.Sleep(state.ActivationTolerance / 4) // members refuse the check at once, and would hold a submission for the whole tolerance
+			keys := []certificate.PrincipalKey{require.Value(certificate.NewPrincipalKey(signer.Public()))}
+			council.Govern(certificate.Change{Kind: certificate.ChangeAddKeys, Name: principal, Keys: keys})
+			if err := <-errs; !errors.Is(err, client.ErrRefused) {
+				t.Errorf("%s got the error %v, expected the refusal of the check", principal, err)
+			}
+			require.Equal(t, "the number of pending requests", len(require.Value(c.ListPending(ctx, signer))), 1)
 		})
 	}
 }

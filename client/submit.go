@@ -129,10 +129,12 @@ func (c *Client) SubmitUnchecked(ctx context.Context, signer Signer, request cer
 // if the result's outcome is certificate.OutcomeAccepted. The approval of a proposal must pass CheckProposal.
 func (c *Client) Review(ctx context.Context, signer Signer, pending *certificate.Request, approve bool, justification string) (*Result, error) {
 	review := certificate.Request{Kind: certificate.RequestReview, Target: pending.AsTarget(), Approve: approve, Justification: justification}
-	if !mayDisableRestriction(pending) {
-		return c.SubmitUnchecked(ctx, signer, review)
+	if mayDisableRestriction(pending) {
+		if err := c.CheckProposal(ctx, signer, review); err != nil {
+			return nil, err
+		}
 	}
-	return c.Submit(ctx, signer, review)
+	return c.SubmitUnchecked(ctx, signer, review)
 }
 
 // Cancel withdraws the signer's own pending request.
