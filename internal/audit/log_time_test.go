@@ -96,15 +96,21 @@ func TestMirrorOfVersion1HasAnUnknownAge(t *testing.T) {
 	stored := require.Value(loadManifest(directory, log.Council))
 	stored.TailCommittedAt = time.Time{}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), stored.encode(1), 0o600))
+	modifiedAt := log.Tip.Time.Time().Add(-time.Hour)
+	require.NoError(t, os.Chtimes(directory, modifiedAt, modifiedAt))
 	reader := require.Value(newSourceReader(t, directory, log.Council, nil))
 	var warnings warningRecorder
 	reader.config.OnWarning, reader.staleWarning.Every = warnings.record, 1
 	elapsed := setClockBehind(reader, log)
-	for blockAge, expected := range map[time.Duration]string{0: "the source may be stale", 2 * maxTipAge: "the source is stale"} {
-		elapsed.Store(int64(time.Hour + blockAge))
+	// The age of the files counts until the clock reaches the last block, after an hour, and then the age of that block.
+	for fileAge, expected := range map[time.Duration]string{
+		0: "the source may be stale", 2 * maxTipAge: "the source is stale",
+		time.Hour: "the source may be stale", time.Hour + 2*maxTipAge: "the source is stale",
+	} {
+		elapsed.Store(int64(fileAge))
 		checkStaleness(t, reader, true)
 		if text := warnings.takeText(); !strings.Contains(text, expected) {
-			t.Errorf("a last block of age %s gives the warnings %q, expected %q", blockAge, text, expected)
+			t.Errorf("files of age %s give the warnings %q, expected %q", fileAge, text, expected)
 		}
 	}
 }

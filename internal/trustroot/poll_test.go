@@ -15,6 +15,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -131,4 +133,45 @@ func TestPollDecision(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Four of seven addresses answer only after the grace period of the first poll, and two report a forged second change.
+func TestAddressThatWasSilentCountsInTheNextPoll(t *testing.T) {
+	const firstSlowID = 3
+	changeTwice := func(secondDelay time.Duration) (councils []*certificate.Council) {
+		chain := chaintest.New(t, 7, []byte("genesis"))
+		councils = append(councils, chain.Council)
+		for i, delay := range []time.Duration{time.Second, secondDelay} {
+			chain.Append(delay)
+			chain.Seal(chain.NewMembership(uint64(i+1), 7))
+			councils = append(councils, chain.Council)
+		}
+		return councils
+	}
+	honest, forged := changeTwice(time.Second), changeTwice(2*time.Second)
+	synctest.Test(t, func(t *testing.T) {
+		var reports Reports
+		answersFrom := time.Now().Add(3 * gracePeriod)
+		for sequence, council := range honest[:2] {
+			poll := Poll{Council: council, Members: council.Membership().Members(), Logger: slog.New(slog.DiscardHandler), Reports: &reports}
+			poll.Query = func(ctx context.Context, member certificate.Member) (Answer, error) {
+				reported := honest[2]
+				if member.ID >= firstSlowID {
+					if err := wait.Sleep(ctx, time.Until(answersFrom)); err != nil {
+						return Answer{}, err
+					}
+				} else if member.ID > 0 {
+					reported = forged[2]
+				}
+				var response bulwarkv1.GetCouncilResponse
+				for _, transition := range reported.Transitions()[sequence:] {
+					response.Transitions = append(response.Transitions, transition.Encode())
+				}
+				return ReadAnswer(council, &response)
+			}
+			next := require.Value(poll.Run(t.Context()))
+			require.Equal(t, "the seal", next.Transitions()[sequence].Header, honest[2].Transitions()[sequence].Header)
+			require.Equal(t, "the slow addresses have answered", !time.Now().Before(answersFrom), sequence == 1)
+		}
+	})
 }
