@@ -27,6 +27,9 @@ func (e *Entry) DescribeReason() string {
 	if e.AwaitsResult() {
 		return "the approval was redeemed, and the redeemer is to report the result"
 	}
+	if e.Request.Kind == RequestRevoke && e.Decision.Attempts > 0 {
+		return "the resource was already redeemed, and that action is not stopped; only its further attempts were revoked"
+	}
 	if e.Decision.Outcome == OutcomeAccepted && e.Request.IsFleetUse() && e.Request.Resource != "" {
 		return "for this resource, " + acceptanceDescriptions[e.Request.Kind]
 	}

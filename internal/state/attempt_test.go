@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -153,6 +154,20 @@ func TestRevocationEndsTheFurtherAttempts(t *testing.T) {
 			h.startAttempt(failed, resource, certificate.ReasonApprovalRevoked)
 			if h.commit(blockInterval, h.sign("device", h.newAttempt(running, resource)))[0].Decision.Outcome != certificate.OutcomeDenied {
 				h.t.Fatalf("a revoked approval was redeemed after a failure")
+			}
+		}
+	})
+}
+
+func TestRevocationAfterARedemptionSaysThatItEndsOnlyAttempts(t *testing.T) {
+	runForBothForms(t, func(h *harness, approve func(string) *result, resource string) {
+		unused, failed, running := approve("push"), approve("push"), approve("push")
+		h.reportFailure(failed, h.startAttempt(failed, resource, permitted), 2)
+		h.startAttempt(running, resource, permitted)
+		for approval, expectedCount := range map[*result]uint8{unused: 0, failed: 2, running: 2} {
+			revocation := h.submit("ann", *require.Value(certificate.NewUseRequest(certificate.RequestRevoke, h.chain.Prove(approval.index), resource)), permitted)
+			if description := revocation.DescribeReason(); revocation.Decision.Attempts != expectedCount || strings.Contains(description, "already redeemed") != (expectedCount > 0) {
+				h.t.Fatalf("the revocation ends %d attempts and is described as %q, expected %d", revocation.Decision.Attempts, description, expectedCount)
 			}
 		}
 	})

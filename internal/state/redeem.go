@@ -220,6 +220,8 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		if e.time < cited.request.NotBefore {
 			return denyBecauseOf(certificate.ReasonForbidden, cited.index)
 		}
+	} else if earlier, ok := e.uses.get(cited.useKey, e.time); ok {
+		decision.Attempts = earlier.value.attemptsLeft // the revoker learns that the action has started
 	}
 	if e.opensAttempt(request) {
 		decision.ValiditySeconds = uint32(certificate.ResultPeriod.Seconds())
