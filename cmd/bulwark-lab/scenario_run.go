@@ -203,7 +203,7 @@ func (f *joinFlags) parse(names []string) (err error) {
 // printPart prints one line, so that the outputs of many machines stay short.
 func printPart(part *scenario.Part, isJSON bool) error {
 	if part.Members != nil {
-		part.Members.Roots = nil // the file has them
+		part.Members.Roots, part.Members.StageSamples = nil, nil // the file has them
 	}
 	if isJSON {
 		return json.NewEncoder(os.Stdout).Encode(part)

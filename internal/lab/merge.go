@@ -38,7 +38,9 @@ func MergeReports(membership *certificate.Membership, load *Load, origin time.Ti
 	measurements := phaseMeasurements{viewChanges: mergeViewChanges(members, origin)}
 	var ledger check.Ledger
 	var equivocators []certificate.MemberID
+	var stageSamples []string
 	for _, machine := range members {
+		stageSamples = append(stageSamples, machine.StageSamples...)
 		measurements.usage = append(measurements.usage, machine.Phases)
 		summary.MemberCount += len(machine.IDs)
 		summary.MaxMemberRSSBytes = max(summary.MaxMemberRSSBytes, machine.PeakRSSBytes)
@@ -53,6 +55,7 @@ func MergeReports(membership *certificate.Membership, load *Load, origin time.Ti
 	}
 	ledger.CheckConvictions(equivocators, true, &report)
 	summary.addLedger(&ledger, records)
+	summary.MemberStages = summarizeStages(stageSamples)
 	summary.Phases = load.summarizePhases(records, origin, measurements)
 	for _, phase := range summary.Phases {
 		for _, machine := range phase.Machines {

@@ -226,7 +226,7 @@ func (e *experiment) checkResults(ctx context.Context) (*Summary, error) {
 	totals := e.members.GetTotals()
 	ledger.CheckConvictions(totals.Equivocators, e.haltReason == "", &e.report)
 	summary.MemberCount, summary.HaltReason, summary.LoadCPUSeconds = len(e.ids), e.haltReason, roundHundredths(e.cpuSeconds)
-	summary.Capacity, summary.MemberStages = e.capacity, summarizeStages(e.options.Directory)
+	summary.Capacity, summary.MemberStages = e.capacity, summarizeStages(readStageSamples(e.options.Directory))
 	e.addPhases(summary, records)
 	summary.ViewChangeCount = Count(totals.ViewChangeCount - e.before.ViewChangeCount)
 	summary.MemberCPUSeconds = roundHundredths(e.after.CPUSeconds - e.before.CPUSeconds)

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/bulwark-council/bulwark/internal/lab/harness"
 )
 
 // stageSample matches the buckets and sums of the members' stage histogram, in the Prometheus text format.
@@ -34,13 +36,22 @@ type stageHistogram struct {
 	counts map[float64]float64
 }
 
-// summarizeStages reads the metrics that the members of the council in directory have left. They are only for diagnosis, so it skips a missing file.
-func summarizeStages(directory string) map[string]StageSummary {
-	paths, _ := filepath.Glob(filepath.Join(directory, "members", "*", "metrics.txt"))
-	histograms := map[string]*stageHistogram{}
+// readStageSamples returns the lines that match stageSample in the metrics that the members of the council in directory have left.
+// They are only for diagnosis, so it skips a missing file.
+func readStageSamples(directory string) (samples []string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "members", "*", harness.MetricsFile))
 	for _, path := range paths {
 		metrics, _ := os.ReadFile(path)
-		for _, match := range stageSample.FindAllStringSubmatch(string(metrics), -1) {
+		samples = append(samples, stageSample.FindAllString(string(metrics), -1)...)
+	}
+	return samples
+}
+
+// summarizeStages adds up the histograms in samples, which readStageSamples returned.
+func summarizeStages(samples []string) map[string]StageSummary {
+	histograms := map[string]*stageHistogram{}
+	for _, sample := range samples {
+		if match := stageSample.FindStringSubmatch(sample); match != nil {
 			name := match[1]
 			if histograms[name] == nil {
 				histograms[name] = &stageHistogram{counts: map[float64]float64{}}
@@ -75,7 +86,8 @@ func (h *stageHistogram) findBound(count float64) (milliseconds float64) {
 	return milliseconds
 }
 
-func (s *Summary) writeStages(output io.Writer) {
+// WriteStages writes one line with the stages, if they were measured.
+func (s *Summary) WriteStages(output io.Writer) {
 	var parts []string
 	for _, name := range stageOrder {
 		if stage, found := s.MemberStages[name]; found {

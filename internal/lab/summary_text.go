@@ -45,7 +45,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if s.Redeem != nil {
 		s.Redeem.writeCounts(table)
 	}
-	s.writeStages(table)
+	s.WriteStages(table)
 	if s.Capacity > 0 {
 		fmt.Fprintf(table, "Capacity before the load: %.0f requests/s.\n", s.Capacity)
 	}

@@ -29,6 +29,8 @@ type MemberReport struct {
 	Equivocators []int               `json:"equivocators"`
 	Convictions  []check.Conviction  `json:"convictions"`
 	RejoinCount  int                 `json:"rejoin_count"`
+	// StageSamples holds the members' stage histograms, in the Prometheus text format.
+	StageSamples []string `json:"stage_samples"`
 	// Roots holds the Merkle root of the stored entries at the log size of each block. It stands in for the log,
 	// which is too large to copy from every machine.
 	Roots      map[uint64]certificate.Hash `json:"roots"`
@@ -70,6 +72,8 @@ func RunTimedMembers(ctx context.Context, directory string, ids []certificate.Me
 	if err := errors.Join(members.WaitUntilHealthy(recoveryContext, 0), members.WaitUntilBackfilled(recoveryContext)); err != nil {
 		report.Addf(check.P6, "the members are not healthy %v after the faults ended: %v", timeline.End.Sub(timeline.FaultsEnd), err)
 	}
+	members.SaveMetrics(recoveryContext)
+	result.StageSamples = readStageSamples(directory)
 	if err := wait.Sleep(ctx, time.Until(timeline.End)); err != nil {
 		return nil, err
 	}

@@ -16,11 +16,14 @@ import (
 )
 
 const (
+	// MetricsFile is the name of the file that SaveMetrics writes.
+	MetricsFile = "metrics.txt"
+
 	scrapeTimeout  = 5 * time.Second
 	scrapeInterval = 200 * time.Millisecond
 )
 
-// SaveMetrics writes each running member's metrics to metrics.txt in its
+// SaveMetrics writes each running member's metrics to MetricsFile in its
 // directory. They are only for diagnosis, so it skips a member that does not answer.
 func (m *Members) SaveMetrics(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
@@ -28,7 +31,7 @@ func (m *Members) SaveMetrics(ctx context.Context) {
 	for _, id := range m.processes.ListRunning() {
 		directory := provision.GetMemberPath(m.options.Directory, id)
 		if metrics, err := fetchMetrics(ctx, directory); err == nil {
-			_ = os.WriteFile(filepath.Join(directory, "metrics.txt"), metrics, 0o600)
+			_ = os.WriteFile(filepath.Join(directory, MetricsFile), metrics, 0o600)
 		}
 	}
 }

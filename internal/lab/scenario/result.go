@@ -84,6 +84,7 @@ func (r *Result) WriteText(output io.Writer) error {
 		}
 		fmt.Fprintln(table)
 	}
+	r.WriteStages(table)
 	if r.Redeem != nil {
 		fmt.Fprintf(table, "%d of %d redemptions failed; p99 %.0f ms.\n", r.Redeem.FailedCount, r.Redeem.OfferedCount, restoreInfinity(r.Redeem.P99))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -159,7 +160,7 @@ func (s *Series) measurePart(ctx context.Context, run *plannedRun, part *Part, o
 	}
 	part.Members, err = lab.RunTimedMembers(ctx, directory, s.Role.MemberIDs, &run.load, run.timeline, s.IsProfiling)
 	for _, id := range s.Role.MemberIDs {
-		for _, name := range []string{localcouncil.LogFile, "cpu.pprof"} {
+		for _, name := range []string{localcouncil.LogFile, harness.MetricsFile, "cpu.pprof"} {
 			// A member has no log if it did not start, and no profile without IsProfiling.
 			if data, readError := os.ReadFile(filepath.Join(provision.GetMemberPath(directory, id), name)); readError == nil {
 				err = errors.Join(err, os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("%02d-%s", id, name)), data, 0o600))
