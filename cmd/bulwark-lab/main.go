@@ -15,8 +15,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/internal/cli"
 	"github.com/bulwark-council/bulwark/internal/cli/strictflags"
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 )
 
@@ -29,6 +31,9 @@ const (
 func main() { os.Exit(runMain()) }
 
 func runMain() int {
+	if len(os.Args) > 1 && os.Args[1] == auditor.Command {
+		return cli.Run(os.Args[2:])
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/scenario"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
@@ -20,7 +21,8 @@ func newScenarioCommand() *cobra.Command {
 		// Cobra checks the arguments only of a command that runs.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newScenarioListCommand(), newScenarioRunCommand(), newScenarioPrepareCommand(), newScenarioJoinCommand(), newScenarioReportCommand())
+	command.AddCommand(newScenarioListCommand(), newScenarioRunCommand(), newScenarioPrepareCommand(),
+		newScenarioGenerateCommand(), newScenarioJoinCommand(), newScenarioReportCommand())
 	return command
 }
 
@@ -50,29 +52,59 @@ func newScenarioListCommand() *cobra.Command {
 
 func newScenarioPrepareCommand() *cobra.Command {
 	var options provision.Options
+	var initialLog scenario.InitialLog
+	var behind lagFlags
 	var archivePath string
 	command := &cobra.Command{
 		Use: "prepare --archive FILE --hosts HOST,...", Short: "Write the council from which the runs on several machines start",
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			options.Directory = os.TempDir() // CreateArchive makes its own
-			return options.Validate()
+			if err := errors.Join(options.Validate(), behind.parse(options.MemberCount)); err != nil {
+				return err
+			}
+			initialLog.BehindIDs, initialLog.Lag = faults.ConvertIDs(behind.memberIDs), behind.lag
+			return initialLog.Validate()
 		},
-		RunE: func(*cobra.Command, []string) error { return scenario.CreateArchive(archivePath, options) },
+		RunE: func(*cobra.Command, []string) error { return scenario.CreateArchive(archivePath, options, initialLog) },
 	}
 	command.Flags().StringVar(&archivePath, "archive", "", "the new ZIP `FILE`")
 	addLayoutFlags(command, &options)
+	command.Flags().Uint64Var(&initialLog.RequestCount, "entries", 0, "start each run with a generated log of `COUNT` requests")
+	behind.addTo(command)
 	markRequired(command, "archive", "hosts")
 	return command
 }
 
+func newScenarioGenerateCommand() *cobra.Command {
+	var archivePath, dataDirectory string
+	command := &cobra.Command{
+		Use: "generate --archive FILE", Short: "Generate the log of prepare --entries on a machine with members, ahead of join",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := scenario.GenerateInitialLog(command.Context(), archivePath, dataDirectory, newLogger())
+			if err == nil && directory == "" {
+				return fmt.Errorf("%s describes no log: prepare it with --entries", archivePath)
+			}
+			if err == nil {
+				fmt.Println("Generated", directory)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&archivePath, "archive", "", "the `FILE` that prepare wrote")
+	command.Flags().StringVar(&dataDirectory, "data", os.TempDir(), "the `DIR` that join will get as --data")
+	markRequired(command, "archive")
+	return command
+}
+
 func newScenarioReportCommand() *cobra.Command {
-	var archivePath string
+	var archivePath, dataDirectory string
 	var isJSON bool
 	command := &cobra.Command{
 		Use: "report --archive FILE DIR...", Short: "Merge and check the outputs of join from all machines",
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, directories []string) error {
+		RunE: func(command *cobra.Command, directories []string) error {
 			council, err := scenario.ReadCouncil(archivePath)
 			if err != nil {
 				return err
@@ -83,7 +115,7 @@ func newScenarioReportCommand() *cobra.Command {
 			}
 			var failures []error
 			for _, output := range outputs {
-				result, err := output.Merge(council.Membership())
+				result, err := output.Merge(command.Context(), council.Membership(), dataDirectory)
 				if err == nil {
 					err = printResult(result, isJSON)
 				}
@@ -93,6 +125,7 @@ func newScenarioReportCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&archivePath, "archive", "", "the `FILE` that prepare wrote")
+	command.Flags().StringVar(&dataDirectory, "data", "", "check every call against the log that join --keep-data left below `DIR`")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one line of JSON for each run")
 	markRequired(command, "archive")
 	return command

@@ -21,6 +21,9 @@ import (
 // maxRateFactor keeps the highest rate of a scenario below workload.MaxRate.
 const maxRateFactor = 10
 
+// minTimeFactor keeps the shortest phase of a scenario above a millisecond.
+const minTimeFactor, maxTimeFactor = 0.01, 100
+
 // seriesFlags are the flags that "scenario run" and "scenario join" share.
 type seriesFlags struct {
 	settings  scenario.Settings
@@ -33,6 +36,7 @@ func (f *seriesFlags) addTo(command *cobra.Command) {
 	flags.SortFlags = false
 	flags.Uint64Var(&f.settings.Seed, "seed", defaults.Seed, "seed of the load and of bit flips")
 	flags.Float64Var(&f.settings.RateFactor, "rate-factor", defaults.RateFactor, "multiply the rates of the load and of floods; the targets need 1")
+	flags.Float64Var(&f.settings.TimeFactor, "time-factor", 1, "multiply the times of the load and of faults; the targets need 1")
 	flags.IntVar(&f.settings.LightClientCount, "clients", defaults.LightClientCount, "number of clients of a name that ends in "+scenario.LightSuffix)
 	flags.Float64Var(&f.settings.RedeemFraction, "redeem", 0, "have devices redeem this `FRACTION` of the approvals, as in run")
 	flags.BoolVar(&f.isJSON, "json", false, "print one line of JSON for each run")
@@ -42,6 +46,8 @@ func (f *seriesFlags) parse(names []string) error {
 	switch settings := f.settings; {
 	case !(settings.RateFactor > 0 && settings.RateFactor <= maxRateFactor):
 		return fmt.Errorf("--rate-factor is %v, expected above 0 and at most %d", settings.RateFactor, maxRateFactor)
+	case !(settings.TimeFactor >= minTimeFactor && settings.TimeFactor <= maxTimeFactor):
+		return fmt.Errorf("--time-factor is %v, expected %v to %d", settings.TimeFactor, minTimeFactor, maxTimeFactor)
 	case !(settings.RedeemFraction >= 0 && settings.RedeemFraction <= 1):
 		return fmt.Errorf("--redeem is %v, expected 0 to 1", settings.RedeemFraction)
 	case settings.LightClientCount < 1 || settings.LightClientCount > maxClientCount:
@@ -124,6 +130,7 @@ type joinFlags struct {
 	seriesFlags
 	series              scenario.Series
 	startAt, site, turn string
+	externalDelay       time.Duration
 }
 
 func newScenarioJoinCommand() *cobra.Command {
@@ -132,7 +139,8 @@ func newScenarioJoinCommand() *cobra.Command {
 		Use:   "join --archive FILE --machine INDEX --machines COUNT --start-at TIME --out DIR NAME...",
 		Short: "Take one machine's part in scenarios on several machines",
 		Long: "Start this on every machine with the same arguments, apart from --machine. The first machines are the hosts that\n" +
-			"prepare was given, in that order. The others offer the load, in one block of consecutive machines for each site.",
+			"prepare was given, in that order. The next ones offer the load, and the last --auditors audit, each in one block of\n" +
+			"consecutive machines for each site. After a machine with members has restarted, the same command resumes its run.",
 		Args:    cobra.MinimumNArgs(1),
 		PreRunE: func(_ *cobra.Command, names []string) error { return f.parse(names) },
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -149,6 +157,8 @@ func newScenarioJoinCommand() *cobra.Command {
 	flags.StringVar(&series.ArchivePath, "archive", "", "the `FILE` that prepare wrote")
 	flags.IntVar(&series.MachineIndex, "machine", 0, "this machine's `INDEX`, from 0")
 	flags.IntVar(&series.MachineCount, "machines", 0, "the `COUNT` of all machines")
+	flags.IntVar(&f.settings.AuditorCount, "auditors", 0, "the `COUNT` of machines, at the end, that mirror, prove and replay")
+	flags.DurationVar(&f.externalDelay, "external-faults", 0, "leave partitions and power losses to you, who carry them out at most `DELAY` after their times")
 	flags.StringVar(&f.site, "site", "", "refuse to run unless this machine's role is at the site `NAME`")
 	flags.StringVar(&f.startAt, "start-at", "", "the `TIME` (RFC 3339 or Unix seconds) at which the first setup starts")
 	flags.DurationVar(&series.SetupTime, "setup-time", 10*time.Second, "how long the members have to start, and the clients to connect")
@@ -157,6 +167,7 @@ func newScenarioJoinCommand() *cobra.Command {
 	flags.StringVar(&series.Label, "label", "", "the `TEXT` that names this build in the report")
 	flags.StringVar(&series.OutputDirectory, "out", "", "write the measurements, the history and the members' logs below `DIR`")
 	flags.StringVar(&series.DataDirectory, "data", os.TempDir(), "keep the members' data below `DIR` during a run")
+	flags.BoolVar(&series.KeepsData, "keep-data", false, "keep that data after each run, for report --data")
 	flags.BoolVar(&series.IsProfiling, "profile", false, "also write each member's CPU profile")
 	markRequired(command, "archive", "machine", "machines", "start-at", "out")
 	return command
@@ -173,6 +184,8 @@ func (f *joinFlags) parse(names []string) (err error) {
 		return fmt.Errorf("--turn is %q, expected K/N with K from 1 to N and N at most 100", f.turn)
 	case series.MachineIndex < 0 || series.MachineIndex >= series.MachineCount || series.MachineCount > 100_000:
 		return fmt.Errorf("--machine is %d and --machines is %d, expected an index from 0 to below a count of at most 100000", series.MachineIndex, series.MachineCount)
+	case f.settings.AuditorCount < 0 || f.externalDelay < 0:
+		return fmt.Errorf("--auditors (%d) and --external-faults (%v) must not be negative", f.settings.AuditorCount, f.externalDelay)
 	case series.SetupTime <= 0 || series.RecoveryTime <= 0:
 		return fmt.Errorf("--setup-time (%v) and --recovery-time (%v) must be positive", series.SetupTime, series.RecoveryTime)
 	}
@@ -187,7 +200,7 @@ func (f *joinFlags) parse(names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	roles, err := scenario.AssignRoles(council.Membership().Members(), series.MachineCount)
+	roles, err := scenario.AssignRoles(council.Membership().Members(), series.MachineCount, f.settings.AuditorCount)
 	if err != nil {
 		return err
 	}
@@ -195,7 +208,7 @@ func (f *joinFlags) parse(names []string) (err error) {
 	if sites := series.Role.Share.Sites; f.site != "" && !slices.Contains(sites, f.site) {
 		return fmt.Errorf("--site is %q, but machine %d of %d has its role at %q", f.site, series.MachineIndex, series.MachineCount, sites)
 	}
-	f.settings.MemberCount = len(council.Membership().Members())
+	f.settings.MemberCount, f.settings.ExternalDelaySeconds = len(council.Membership().Members()), f.externalDelay.Seconds()
 	series.Scenarios, series.Settings, series.TurnIndex, series.Logger = f.scenarios, f.settings, turnNumber-1, newLogger()
 	return nil
 }

@@ -98,7 +98,7 @@ func validateSchedule(schedule []faults.Fault, membership *certificate.Membershi
 
 func hasPowerLoss(schedule []faults.Fault) bool {
 	for _, fault := range schedule {
-		if fault.Kind == faults.PowerLoss {
+		if fault.Kind == faults.PowerLoss && !fault.IsExternal() {
 			return true
 		}
 	}

@@ -199,7 +199,7 @@ func (m *Machine) CheckHistories(ctx context.Context, paths []string, schedule [
 		origin = first.Time()
 	}
 	summary := buildSummary(records, origin, last.Time().Sub(origin), schedule, nil)
-	ledger, err := checkLogs(ctx, m.Directory, ids, records, summary, &c.report)
+	ledger, err := checkLogs(ctx, StoredLogs{Directory: m.Directory, IDs: ids}, records, summary, &c.report)
 	if err != nil {
 		return nil, err
 	}

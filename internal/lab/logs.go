@@ -17,15 +17,24 @@ import (
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
+// StoredLogs names the logs of stopped members.
+type StoredLogs struct {
+	// Directory is a council directory that has the members with IDs.
+	Directory string                 `json:"-"`
+	IDs       []certificate.MemberID `json:"ids"`
+	// GeneratedSize is that of check.MemberLog.
+	GeneratedSize uint64 `json:"generated_size"`
+}
+
 // checkLogs checks the logs of stopped members against each other and against
 // the records of all clients, and adds what the logs show to summary.
-func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID, records []*record.Record, summary *Summary, report *check.Report) (result *check.Ledger, err error) {
-	err = readLogs(directory, ids, report, func(ledger *check.Ledger, longest *logstore.Store) error {
+func checkLogs(ctx context.Context, logs StoredLogs, records []*record.Record, summary *Summary, report *check.Report) (result *check.Ledger, err error) {
+	err = logs.read(report, func(ledger *check.Ledger, longest *logstore.Store) error {
 		result = ledger
 		ledger.CheckDecisions(records, report)
 		ledger.CheckProvenance(records, report)
 		summary.addLedger(ledger, records)
-		if requestCount := ledger.CountRequests(); longest != nil && requestCount > 0 && !slices.Contains(report.ListPromises(), check.P3) {
+		if requestCount := ledger.CountRequests(); longest != nil && requestCount > 0 && logs.GeneratedSize == 0 && !slices.Contains(report.ListPromises(), check.P3) {
 			size, err := longest.MeasureSealedSize(ctx)
 			if err != nil {
 				return err
@@ -37,17 +46,17 @@ func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID
 	return result, err
 }
 
-// readLogs checks the logs of stopped members against each other. It then calls visit with their
+// read checks the logs against each other. It then calls visit with their
 // union and the longest one that has no gap, which is nil if there is none.
-func readLogs(directory string, ids []certificate.MemberID, report *check.Report, visit func(ledger *check.Ledger, longest *logstore.Store) error) (err error) {
-	council, genesisEntries, err := memberdir.LoadGenesis(directory)
+func (s StoredLogs) read(report *check.Report, visit func(ledger *check.Ledger, longest *logstore.Store) error) (err error) {
+	council, genesisEntries, err := memberdir.LoadGenesis(s.Directory)
 	if err != nil {
 		return err
 	}
 	var logs []check.MemberLog
 	var longest *logstore.Store
-	for _, id := range ids {
-		memberDirectory, loadError := memberdir.Load(provision.GetMemberPath(directory, id))
+	for _, id := range s.IDs {
+		memberDirectory, loadError := memberdir.Load(provision.GetMemberPath(s.Directory, id))
 		if loadError != nil {
 			return loadError
 		}
@@ -62,7 +71,7 @@ func readLogs(directory string, ids []certificate.MemberID, report *check.Report
 			continue
 		}
 		defer func() { err = errors.Join(err, store.Close()) }()
-		log := check.MemberLog{Member: id, Size: store.Tip().Header.LogSize, ReadEntries: store.ReadEntries}
+		log := check.MemberLog{Member: id, Size: store.Tip().Header.LogSize, GeneratedSize: s.GeneratedSize, ReadEntries: store.ReadEntries}
 		if gaps := store.Gaps(); len(gaps) > 0 {
 			log.FirstIndex = findIndexAfter(store, gaps[0])
 		} else if longest == nil || log.Size > longest.Tip().Header.LogSize {

@@ -1,12 +1,14 @@
 package lab
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
@@ -19,9 +21,19 @@ const runValidity check.Name = "invalid run"
 // maxClockOffset is the difference between two machines' clocks that the check of P4 allows.
 const maxClockOffset = 100 * time.Millisecond
 
+// MachineOutputs is what the machines of one run recorded.
+type MachineOutputs struct {
+	Members    []*MemberReport
+	Records    []*record.Record
+	AuditCalls []auditor.Call
+	// KeptLogs, if set, is checked against every record, and against what the auditors verified.
+	KeptLogs *StoredLogs
+}
+
 // MergeReports summarizes a run of load on several machines that started at origin, and checks the records
 // of all clients against each other and against the members' reports. It omits the violations that the machines found themselves.
-func MergeReports(membership *certificate.Membership, load *Load, origin time.Time, members []*MemberReport, records []*record.Record) (*Summary, error) {
+func MergeReports(ctx context.Context, membership *certificate.Membership, load *Load, origin time.Time, outputs MachineOutputs) (*Summary, error) {
+	members, records := outputs.Members, outputs.Records
 	for _, machine := range members {
 		if phaseCount := len(load.listBoundaries()) - 1; len(machine.Phases) != phaseCount || len(machine.Injections) != len(load.Faults) {
 			return nil, fmt.Errorf("the report of members %v has %d phases and %d faults, expected %d and %d",
@@ -32,6 +44,10 @@ func MergeReports(membership *certificate.Membership, load *Load, origin time.Ti
 	check.History(records, &report)
 	checkRoots(members, records, &report)
 	injections := mergeInjections(load.Faults, members, &report)
+	if err := addExternalInjections(injections, load.Faults, membership, origin); err != nil {
+		return nil, err
+	}
+	checkRestarts(members, injections, &report)
 	check.Outages(records, membership, slices.DeleteFunc(slices.Clone(injections), func(injection *faults.Injection) bool { return injection == nil }), &report)
 
 	summary := buildSummary(records, origin, load.getDuration(), load.Faults, injections)
@@ -42,6 +58,7 @@ func MergeReports(membership *certificate.Membership, load *Load, origin time.Ti
 	for _, machine := range members {
 		stageSamples = append(stageSamples, machine.StageSamples...)
 		measurements.usage = append(measurements.usage, machine.Phases)
+		summary.Restarts = append(summary.Restarts, machine.Restarts...)
 		summary.MemberCount += len(machine.IDs)
 		summary.MaxMemberRSSBytes = max(summary.MaxMemberRSSBytes, machine.PeakRSSBytes)
 		for _, id := range machine.Equivocators {
@@ -56,6 +73,13 @@ func MergeReports(membership *certificate.Membership, load *Load, origin time.Ti
 	ledger.CheckConvictions(equivocators, true, &report)
 	summary.addLedger(&ledger, records)
 	summary.MemberStages = summarizeStages(stageSamples)
+	if outputs.KeptLogs != nil {
+		if err := outputs.checkKeptLogs(ctx, summary, &report); err != nil {
+			return nil, err
+		}
+	}
+	summary.QuorumSide = summarizeQuorumSide(outputs, listCutOffs(injections, membership, origin), load)
+	summary.ViewChanges = explainViewChanges(measurements.viewChanges, members, injections, origin)
 	summary.Phases = load.summarizePhases(records, origin, measurements)
 	for _, phase := range summary.Phases {
 		for _, machine := range phase.Machines {
@@ -65,6 +89,19 @@ func MergeReports(membership *certificate.Membership, load *Load, origin time.Ti
 	summary.MemberCPUSeconds = roundHundredths(summary.MemberCPUSeconds)
 	summary.ViewChangeCount, summary.Violations = Count(len(measurements.viewChanges)), report.ListViolations()
 	return summary, nil
+}
+
+func (o *MachineOutputs) checkKeptLogs(ctx context.Context, summary *Summary, report *check.Report) error {
+	ledger, err := checkLogs(ctx, *o.KeptLogs, o.Records, summary, report)
+	if err != nil {
+		return err
+	}
+	for _, call := range o.AuditCalls {
+		report.Expect(check.SignedRoot, call.Error != "" || ledger.HasRoot(call.LogSize, call.Root),
+			"an auditor's %s at site %q verified a root at size %d that is not that of the logs", call.Job, call.Site, call.LogSize)
+	}
+	summary.CheckedEntryCount = ledger.Size
+	return nil
 }
 
 // checkRoots checks that all logs agree, and that each has every certified root. A load machine
@@ -118,13 +155,42 @@ func mergeInjections(schedule []faults.Fault, members []*MemberReport, report *c
 				merged.Ended = local.Ended
 			}
 		}
-		report.Expect(runValidity, merged != nil || fault.Kind.IsClientFlood(), "no machine started the %s at %v s", fault.Kind, fault.StartSeconds)
+		report.Expect(runValidity, merged != nil || fault.Kind.IsClientFlood() || fault.IsExternal(), "no machine started the %s at %v s", fault.Kind, fault.StartSeconds)
 		if merged != nil {
 			merged.Began, merged.Ended = merged.Began.Add(maxClockOffset), merged.Ended.Add(-maxClockOffset)
 			injections[index] = merged
 		}
 	}
 	return injections
+}
+
+// addExternalInjections sets the injection of each external fault of schedule to the time for which it must have been in force.
+func addExternalInjections(injections []*faults.Injection, schedule []faults.Fault, membership *certificate.Membership, origin time.Time) error {
+	for index, fault := range schedule {
+		if !fault.IsExternal() {
+			continue
+		}
+		ids, err := fault.Resolve(membership.Members())
+		if err != nil {
+			return err
+		}
+		injections[index] = &faults.Injection{
+			Fault: fault, Members: ids, Began: origin.Add(fault.Start() + fault.ExternalDelay()), Ended: origin.Add(fault.End() - maxClockOffset),
+		}
+	}
+	return nil
+}
+
+// checkRestarts checks that exactly the machines of an external power loss have restarted.
+func checkRestarts(members []*MemberReport, injections []*faults.Injection, report *check.Report) {
+	for _, machine := range members {
+		isHit := slices.ContainsFunc(injections, func(injection *faults.Injection) bool {
+			return injection != nil && injection.IsExternal() && injection.Kind == faults.PowerLoss &&
+				slices.ContainsFunc(injection.Members, func(id certificate.MemberID) bool { return slices.Contains(machine.IDs, int(id)) })
+		})
+		report.Expect(runValidity, isHit || !machine.IsResumed, "the machine of members %v restarted outside the schedule", machine.IDs)
+		report.Expect(runValidity, !isHit || machine.IsResumed, "the machine of members %v did not lose its power", machine.IDs)
+	}
 }
 
 // mergeViewChanges returns each view that was first reported after origin, with the time of that report.

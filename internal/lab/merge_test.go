@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
@@ -96,4 +97,36 @@ func TestShareDividesLoadAndFloods(t *testing.T) {
 	if len(second.Faults) != 1 || second.Seed == first.Seed {
 		t.Errorf("the second share is %+v, expected no flood and another seed than %d", second, first.Seed)
 	}
+}
+
+func TestOnlyAFaultOfTheReplacedLeaderExplainsAViewChange(t *testing.T) {
+	origin := time.Unix(1_800_000_000, 0)
+	changes := []harness.ViewChange{{View: 3, Time: origin.Add(11 * time.Second)}, {View: 2, Time: origin.Add(10 * time.Second)}, {View: 4, Time: origin.Add(time.Minute)}}
+	// View 1 never began.
+	members := []*MemberReport{{ViewChanges: changes, Leaders: []harness.ViewLeader{{Leader: 0}, {View: 1, Leader: 9}, {View: 2, Leader: 7}, {View: 3, Leader: 1}}}}
+	injections := []*faults.Injection{nil, {Fault: faults.Fault{Kind: faults.Pause, StartSeconds: 10, EndSeconds: 20}, Members: []certificate.MemberID{0, 1}}}
+	expected := []ViewChangeSummary{
+		{Seconds: 10, View: 2, ReplacedLeader: 0, Fault: faults.Pause}, {Seconds: 11, View: 3, ReplacedLeader: 7}, {Seconds: 60, View: 4, ReplacedLeader: 1},
+	}
+	if actual := explainViewChanges(changes, members, injections, origin); !slices.Equal(actual, expected) {
+		t.Errorf("the view changes are %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestQuorumSideOmitsOnlyTheCallsThatOverlapTheirSitesCutOff(t *testing.T) {
+	newFailure := func(site string, scheduled, completed certificate.Timestamp) *record.Record {
+		return &record.Record{Site: site, Scheduled: scheduled, Completed: completed, Outcome: record.Unknown}
+	}
+	outputs := MachineOutputs{
+		Records: []*record.Record{
+			newFailure("north", 5, 15), newFailure("north", 15, 25), // omitted
+			newFailure("north", 1, 9), newFailure("north", 21, 25), newFailure("west", 12, 15),
+		},
+		AuditCalls: []auditor.Call{{Job: auditor.Prove, Site: "north", Started: 12, Completed: 15, Error: "exit status 4"}, {Job: auditor.Prove, Site: "west", Error: "exit status 1"}},
+	}
+	summary := summarizeQuorumSide(outputs, []cutOff{{site: "north", start: 10, end: 20}}, new(Load))
+	require.Equal(t, "omitted_count", summary.OmittedCount, 3)
+	require.Equal(t, "the failed requests", summary.Calls["request"].FailedCount, 3)
+	require.Equal(t, "the failed proofs", summary.Audit["prove"].FailedCount, 1)
+	require.Equal(t, "the error of the proofs", summary.Errors["prove"], "exit status 1")
 }

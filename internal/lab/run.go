@@ -219,7 +219,7 @@ func (e *experiment) checkResults(ctx context.Context) (*Summary, error) {
 	check.Outages(records, e.council.Membership(), started, &e.report)
 
 	summary := buildSummary(records, e.origin, e.getDuration(), e.Faults, e.injections)
-	ledger, err := checkLogs(ctx, e.options.Directory, e.ids, records, summary, &e.report)
+	ledger, err := checkLogs(ctx, StoredLogs{Directory: e.options.Directory, IDs: e.ids}, records, summary, &e.report)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 )
 
@@ -34,6 +35,7 @@ const (
 //     the increase that f + 1 members report.
 //   - member_cpu_seconds includes the WAN emulation, and inter_site_bytes counts TLS bytes during the load.
 //   - disk_bytes_per_entry is one member's sealed frames and indexes, divided by the requests in the log, reviews and uses included.
+//   - quorum_side, view_changes and restarts are measured on several machines. checked_entry_count is the size of a log that was checked against every call.
 //   - violations has at most 10 for each promise, and a count of the rest.
 type Summary struct {
 	record.Statistics
@@ -47,6 +49,11 @@ type Summary struct {
 	Redeem       *RedeemSummary               `json:"redeem,omitzero"`
 	MemberStages map[string]StageSummary      `json:"member_stages,omitempty"`
 	RetryCount   int                          `json:"retry_count"`
+
+	QuorumSide        *QuorumSideSummary  `json:"quorum_side,omitzero"`
+	ViewChanges       []ViewChangeSummary `json:"view_changes,omitzero"`
+	Restarts          []*harness.Restart  `json:"restarts,omitzero"`
+	CheckedEntryCount uint64              `json:"checked_entry_count,omitzero"`
 
 	// P99BySecond is indexed by the second in which requests were scheduled.
 	P99BySecond       []float64 `json:"p99_ms_by_second"`

@@ -60,7 +60,7 @@ func (s *LoadShare) applyTo(total Load) Load {
 	return part
 }
 
-// OfferTimedLoad offers share of total to members that RunTimedMembers runs with the same timeline, and checks
+// OfferTimedLoad offers share of total to members that TimedMembers runs with the same timeline, and checks
 // the responses. The summary covers only this machine's clients.
 func OfferTimedLoad(ctx context.Context, directory string, total *Load, share LoadShare, timeline Timeline) (*Summary, error) {
 	c, err := newClientSide(share.applyTo(*total), directory)
@@ -100,7 +100,7 @@ func (c *clientSide) prepareTimedLoad(ctx context.Context, sites []string) (capa
 	defer cancel()
 	newDialer := func(string) dialFunc { return nil }
 	// The emulated network tells a member the site of each client. It adds framing, so only these runs use it.
-	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.WithClients }) {
+	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.WithClients && !fault.IsExternal() }) {
 		network, err := wan.Create(filepath.Join(c.directory, "client-network"), new(wan.Profile))
 		if err != nil {
 			return 0, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,10 +21,14 @@ import (
 
 // MemberReport is what one machine with members measured in a run. MergeReports combines those of all machines.
 type MemberReport struct {
-	IDs          []int                  `json:"ids"`
-	Phases       []harness.MachineUsage `json:"phases"`
-	ViewChanges  []harness.ViewChange   `json:"view_changes"`
-	PeakRSSBytes int64                  `json:"max_member_rss_bytes"`
+	IDs         []int                  `json:"ids"`
+	Phases      []harness.MachineUsage `json:"phases"`
+	ViewChanges []harness.ViewChange   `json:"view_changes"`
+	Leaders     []harness.ViewLeader   `json:"leaders"`
+	Restarts    []*harness.Restart     `json:"restarts"`
+	// IsResumed says that the machine restarted during the run.
+	IsResumed    bool  `json:"is_resumed,omitzero"`
+	PeakRSSBytes int64 `json:"max_member_rss_bytes"`
 	// Injections is parallel to the schedule, with nil for a fault that this machine did not start.
 	Injections   []*faults.Injection `json:"injections"`
 	Equivocators []int               `json:"equivocators"`
@@ -31,41 +36,50 @@ type MemberReport struct {
 	RejoinCount  int                 `json:"rejoin_count"`
 	// StageSamples holds the members' stage histograms, in the Prometheus text format.
 	StageSamples []string `json:"stage_samples"`
-	// Roots holds the Merkle root of the stored entries at the log size of each block. It stands in for the log,
+	// Roots holds the Merkle root of the stored entries at the log size of each block after the generated ones. It stands in for the log,
 	// which is too large to copy from every machine.
 	Roots      map[uint64]certificate.Hash `json:"roots"`
 	Violations []string                    `json:"violations"`
 }
 
-// RunTimedMembers runs the members of the directory with the given IDs through timeline, and carries out their part of
-// the faults of load. It then stops them and checks their logs. If isProfiling, each writes a CPU profile of the load.
-func RunTimedMembers(ctx context.Context, directory string, ids []certificate.MemberID, load *Load, timeline Timeline, isProfiling bool) (_ *MemberReport, err error) {
-	council, _, err := memberdir.LoadGenesis(directory)
-	if err != nil {
-		return nil, err
-	}
-	if err := validateSchedule(load.Faults, council.Membership()); err != nil {
-		return nil, err
-	}
-	members, err := harness.Start(harness.Options{
-		Directory: directory, Council: council, IDs: ids, Profile: new(wan.Profile), HasRemoteClients: true, IsVolatile: hasPowerLoss(load.Faults),
-	})
+// TimedMembers is the members of one machine in a run on several.
+type TimedMembers struct {
+	// StoredLogs names the members.
+	StoredLogs
+	Load     *Load
+	Timeline Timeline
+	// IsProfiling has each member write a CPU profile of the load.
+	IsProfiling bool
+	// IsResumed says that the machine has restarted since the load began.
+	IsResumed bool
+}
+
+// Run runs the members through the timeline, and carries out their part of the faults. It then stops them and checks their logs.
+func (t *TimedMembers) Run(ctx context.Context) (_ *MemberReport, err error) {
+	members, err := t.startMembers()
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, members.Close()) }()
-	startContext, cancel := context.WithDeadline(ctx, timeline.Start)
-	defer cancel()
+	timeline := t.Timeline
+	restartContext, endRestarts := context.WithDeadline(ctx, timeline.End)
+	defer endRestarts()
+	restarts := make(chan []*harness.Restart, 1)
+	go func() { restarts <- members.MeasureRestarts(restartContext, timeline.Start) }()
 	var report check.Report
-	// The members keep running after a late start, since the others may need them for a quorum.
-	if err := members.WaitUntilHealthy(startContext, 0); err != nil {
-		report.Addf(runValidity, "the members were not ready within the setup time: %v", err)
+	if !t.IsResumed {
+		startContext, cancel := context.WithDeadline(ctx, timeline.Start)
+		defer cancel()
+		// The members keep running after a late start, since the others may need them for a quorum.
+		if err := members.WaitUntilHealthy(startContext, 0); err != nil {
+			report.Addf(runValidity, "the members were not ready within the setup time: %v", err)
+		}
 	}
-	result, err := measureMembers(ctx, members, load, timeline, isProfiling)
+	result, err := measureMembers(ctx, members, t.Load, timeline, t.IsProfiling)
 	if err != nil {
 		return nil, err
 	}
-	result.IDs = faults.ConvertIDs(ids)
+	result.IDs, result.IsResumed = faults.ConvertIDs(t.IDs), t.IsResumed
 
 	recoveryContext, cancel := context.WithDeadline(ctx, timeline.End)
 	defer cancel()
@@ -73,23 +87,51 @@ func RunTimedMembers(ctx context.Context, directory string, ids []certificate.Me
 		report.Addf(check.P6, "the members are not healthy %v after the faults ended: %v", timeline.End.Sub(timeline.FaultsEnd), err)
 	}
 	members.SaveMetrics(recoveryContext)
-	result.StageSamples = readStageSamples(directory)
+	result.StageSamples = readStageSamples(t.Directory)
 	if err := wait.Sleep(ctx, time.Until(timeline.End)); err != nil {
 		return nil, err
 	}
 	totals := members.GetTotals()
 	result.ViewChanges, result.PeakRSSBytes, result.Equivocators = members.ListViewChanges(), totals.PeakRSSBytes, faults.ConvertIDs(totals.Equivocators)
+	result.Leaders, result.Restarts = members.ListLeaders(), <-restarts
 	for _, exit := range totals.Exits {
 		report.Addf(check.P6, "%s", exit)
 	}
 	if err := errors.Join(wait.Sleep(ctx, stopDelay), members.Close()); err != nil {
 		return nil, err
 	}
-	err = readLogs(directory, ids, &report, func(ledger *check.Ledger, longest *logstore.Store) error {
-		return result.addLog(ledger, longest, &report)
+	err = t.read(&report, func(ledger *check.Ledger, longest *logstore.Store) error {
+		return result.addLog(ledger, longest, t.GeneratedSize, &report)
 	})
 	result.Violations = report.ListViolations()
 	return result, err
+}
+
+// startMembers leaves out the members that a fault kills at the start of the load, so that they do not catch up before it ends.
+func (t *TimedMembers) startMembers() (*harness.Members, error) {
+	council, _, err := memberdir.LoadGenesis(t.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateSchedule(t.Load.Faults, council.Membership()); err != nil {
+		return nil, err
+	}
+	options := harness.Options{
+		Directory: t.Directory, Council: council, IDs: t.IDs, Profile: new(wan.Profile), HasRemoteClients: true, IsVolatile: hasPowerLoss(t.Load.Faults),
+	}
+	if t.IsResumed {
+		options.ResumeOffset = time.Since(t.Timeline.Start)
+	}
+	for _, fault := range t.Load.Faults {
+		if fault.Kind == faults.Kill && fault.Start() == 0 && fault.End() > options.ResumeOffset && !fault.Target.DependsOnLeader() {
+			ids, _ := fault.Resolve(council.Membership().Members()) // validateSchedule has checked it
+			options.AbsentIDs = append(options.AbsentIDs, ids...)
+		}
+		if fault.Kind == faults.PowerLoss && fault.IsExternal() {
+			options.UsagePath = filepath.Join(t.Directory, "usage.json")
+		}
+	}
+	return harness.Start(options)
 }
 
 // measureMembers carries out the faults and samples the phases. It returns at timeline.FaultsEnd or later.
@@ -123,14 +165,14 @@ func measureMembers(ctx context.Context, members *harness.Members, load *Load, t
 }
 
 // addLog takes only those roots from the block headers of longest that the checker computes from the entries too.
-func (r *MemberReport) addLog(ledger *check.Ledger, longest *logstore.Store, report *check.Report) error {
+func (r *MemberReport) addLog(ledger *check.Ledger, longest *logstore.Store, generatedSize uint64, report *check.Report) error {
 	r.Convictions, r.RejoinCount, r.Roots = ledger.Convictions, ledger.RejoinCount, map[uint64]certificate.Hash{}
 	if longest == nil {
 		return nil // the check of the logs has reported it
 	}
 	if err := longest.ScanBlocks(1, func(block *certificate.Block) error {
 		header := &block.Header
-		if report.Expect(check.SignedRoot, ledger.HasRoot(header.LogSize, header.Root), "the root of block %d is not that of its entries", header.Height) {
+		if header.LogSize >= generatedSize && report.Expect(check.SignedRoot, ledger.HasRoot(header.LogSize, header.Root), "the root of block %d is not that of its entries", header.Height) {
 			r.Roots[header.LogSize] = header.Root
 		}
 		return nil

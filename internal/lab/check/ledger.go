@@ -62,12 +62,9 @@ func NewLedger(council *certificate.Council) *Ledger {
 // that no request is decided twice and no approval used twice, and that evidence is valid and new.
 func (l *Ledger) Append(encoded []byte, report *Report) (*certificate.Entry, error) {
 	index := l.Size
-	hashes, err := tlog.StoredHashes(int64(index), encoded, &l.hashes)
-	if err != nil {
+	if err := l.appendHashes(encoded); err != nil {
 		return nil, err
 	}
-	l.hashes = append(l.hashes, hashes...)
-	l.Size++
 	entry, err := certificate.ParseEntry(encoded)
 	if err != nil {
 		return nil, err
@@ -89,6 +86,16 @@ func (l *Ledger) Append(encoded []byte, report *Report) (*certificate.Entry, err
 	}
 	l.followMembership(entry)
 	return entry, nil
+}
+
+func (l *Ledger) appendHashes(encoded []byte) error {
+	hashes, err := tlog.StoredHashes(int64(l.Size), encoded, &l.hashes)
+	if err != nil {
+		return err
+	}
+	l.hashes = append(l.hashes, hashes...)
+	l.Size++
+	return nil
 }
 
 func (l *Ledger) addRequest(index uint64, entry *certificate.Entry, report *Report) {

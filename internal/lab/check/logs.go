@@ -20,7 +20,9 @@ type MemberLog struct {
 	// The member stores the entries from FirstIndex to before Size. FirstIndex is
 	// above 0 if it started from a snapshot and has not finished backfill.
 	FirstIndex, Size uint64
-	ReadEntries      func(start, end uint64) ([][]byte, error)
+	// GeneratedSize is the number of entries that the lab wrote before the run. They are only hashed.
+	GeneratedSize uint64
+	ReadEntries   func(start, end uint64) ([][]byte, error)
 }
 
 func (l *MemberLog) scanEntries(start uint64, visit func(index uint64, entry []byte) error) error {
@@ -52,6 +54,9 @@ func Logs(council *certificate.Council, logs []MemberLog, report *Report) *Ledge
 		}
 		// The comparison below reports a log that cannot be read.
 		_ = log.scanEntries(ledger.Size, func(index uint64, entry []byte) error {
+			if index < log.GeneratedSize {
+				return ledger.appendHashes(entry)
+			}
 			if _, err := ledger.Append(entry, report); err != nil {
 				report.Addf(EqualLogs, "entry %d: %v", index, err)
 			}

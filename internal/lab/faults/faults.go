@@ -114,6 +114,9 @@ func (k Kind) FailsWrites() bool { return k == IOError || k == DiskFull }
 // IsInProcess reports whether the member's own process carries out the fault.
 func (k Kind) IsInProcess() bool { return slices.Contains(inProcessKinds, k) }
 
+// CanBeExternal reports whether an operator can carry out the fault in place of the lab.
+func (k Kind) CanBeExternal() bool { return k == Partition || k == PowerLoss }
+
 // IsClientFlood reports whether the flood process carries out the fault.
 func (k Kind) IsClientFlood() bool { return k == RequestFlood || k == ConnectionFlood }
 
@@ -131,6 +134,8 @@ type Fault struct {
 	Target     Target  `json:"target,omitzero"`
 	// Count extends the target "leader" to its Count - 1 successors.
 	Count int `json:"count,omitzero"`
+	// ExternalDelaySeconds, if set, leaves a partition or a power_loss to the operator, who begins and ends it at most that late.
+	ExternalDelaySeconds float64 `json:"external_delay_s,omitzero"`
 
 	// Peers is the other end of broken_links, in the form of a target that does not depend on the leader.
 	Peers Target `json:"peers,omitzero"`
@@ -180,6 +185,12 @@ func (f *Fault) End() time.Duration {
 	}
 	return convertSeconds(f.EndSeconds)
 }
+
+// IsExternal reports whether the operator carries out the fault, on the real network or machines.
+func (f *Fault) IsExternal() bool { return f.ExternalDelaySeconds > 0 }
+
+// ExternalDelay returns ExternalDelaySeconds as a duration.
+func (f *Fault) ExternalDelay() time.Duration { return convertSeconds(f.ExternalDelaySeconds) }
 
 // Delay returns DelayMilliseconds as a duration.
 func (f *Fault) Delay() time.Duration { return convertSeconds(f.DelayMilliseconds / 1e3) }
@@ -264,6 +275,10 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("probability is %v for %s, expected 0 to 1 for %s or %s", f.Probability, f.Kind, IOError, DiskFull)
 	case (f.Kind == BrokenLinks) == f.Peers.IsZero() || f.Peers.DependsOnLeader():
 		return fmt.Errorf(`%s, and no other kind, needs peers: "all", "site:NAME" or a list of member IDs`, BrokenLinks)
+	case f.ExternalDelaySeconds < 0 || f.ExternalDelaySeconds > maxSeconds:
+		return fmt.Errorf("external_delay_s is %v, expected 0 to %v", f.ExternalDelaySeconds, maxSeconds)
+	case f.IsExternal() && (!f.Kind.CanBeExternal() || f.Target.DependsOnLeader()):
+		return fmt.Errorf("external_delay_s belongs to a %s or a %s whose target does not depend on the leader", Partition, PowerLoss)
 	case f.Kind.IsClientFlood() && !f.Target.IsZero():
 		return fmt.Errorf("%s takes no target", f.Kind)
 	case !f.Kind.IsClientFlood() && f.Target.IsZero():

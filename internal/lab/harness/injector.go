@@ -59,7 +59,7 @@ func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, ori
 		if fault.Kind == faults.StaleDisk {
 			steps = append(steps, step{(resumeOffset + fault.Start()) / 2, i.backUpDisks, current})
 		}
-		if !fault.Kind.IsClientFlood() {
+		if !fault.Kind.IsClientFlood() && !fault.IsExternal() {
 			steps = append(steps, step{fault.Start(), i.beginFault, current}, step{fault.End(), i.endFault, current})
 		}
 	}

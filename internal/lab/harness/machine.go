@@ -7,7 +7,9 @@ import (
 // machineCounters are the kernel's totals since the boot. They are zero without /proc.
 type machineCounters struct {
 	busySeconds, stolenSeconds float64
-	interfaces                 procfs.NetDev
+	// acceptedCount counts the TCP connections that other ends opened.
+	acceptedCount float64
+	interfaces    procfs.NetDev
 }
 
 func readMachineCounters() (counters machineCounters) {
@@ -19,6 +21,11 @@ func readMachineCounters() (counters machineCounters) {
 		cpu := stat.CPUTotal
 		counters.busySeconds = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 		counters.stolenSeconds = cpu.Steal
+	}
+	if self, err := proc.Self(); err == nil {
+		if snmp, err := self.Snmp(); err == nil && snmp.PassiveOpens != nil {
+			counters.acceptedCount = *snmp.PassiveOpens
+		}
 	}
 	counters.interfaces, _ = proc.NetDev()
 	return counters

@@ -33,6 +33,8 @@ type Options struct {
 	Council   *certificate.Council
 	// IDs are the members that run on this machine.
 	IDs []certificate.MemberID
+	// AbsentIDs are those of IDs that start only when a fault that kills them has ended.
+	AbsentIDs []certificate.MemberID
 	// Profile lists the sites in the order of workload.ListSites.
 	Profile *wan.Profile
 	// HasRemoteClients says that the clients run on other machines.
@@ -45,6 +47,8 @@ type Options struct {
 	Events *faults.EventLog
 	// ResumeOffset is the part of a schedule that had passed when this machine restarted, or 0.
 	ResumeOffset time.Duration
+	// UsagePath, if set, is the file in which MeasurePhases keeps its results for a machine that restarts.
+	UsagePath string
 }
 
 // Members is the member processes on this machine. It is safe for concurrent use.
@@ -62,6 +66,8 @@ type Members struct {
 	totals      Totals
 	// newViews holds the time at which each view was first reported.
 	newViews map[viewID]time.Time
+	// leaders holds the leader of each view in which a member has been.
+	leaders map[viewID]certificate.MemberID
 	// isClosing ends the count of newViews, since a leader that stops hands over.
 	isClosing bool
 }
@@ -70,9 +76,10 @@ type memberState struct {
 	faults []faults.Fault
 	// cpuSeconds covers all processes of the member.
 	cpuSeconds float64
-	// commands and latest belong to the current process.
-	commands io.Writer
-	latest   *report
+	// commands, latest and startTime belong to the current process. commands is nil before the first.
+	commands  io.Writer
+	latest    *report
+	startTime time.Time
 }
 
 // Totals is what all processes, including killed ones, have reported so far.
@@ -92,7 +99,7 @@ type Totals struct {
 func Start(options Options) (_ *Members, err error) {
 	m := &Members{
 		options: options, sites: workload.ListSites(options.Council.Membership()),
-		states: map[certificate.MemberID]*memberState{}, newViews: map[viewID]time.Time{},
+		states: map[certificate.MemberID]*memberState{}, newViews: map[viewID]time.Time{}, leaders: map[viewID]certificate.MemberID{},
 	}
 	if len(m.sites) > wan.MaxSiteCount {
 		return nil, fmt.Errorf("the council has %d sites, and the lab supports %d", len(m.sites), wan.MaxSiteCount)
@@ -121,7 +128,8 @@ func Start(options Options) (_ *Members, err error) {
 	if options.HasRemoteClients {
 		m.network.SetRemoteClients()
 	}
-	if err := m.processes.StartMembers(options.IDs...); err != nil {
+	presentIDs := slices.DeleteFunc(slices.Clone(options.IDs), func(id certificate.MemberID) bool { return slices.Contains(options.AbsentIDs, id) })
+	if err := m.processes.StartMembers(presentIDs...); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	return m, nil
@@ -154,6 +162,7 @@ func (m *Members) buildCommand(id certificate.MemberID, _ string) *exec.Cmd {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.states[id].commands, m.states[id].latest = commands, latest
+	m.states[id].startTime = time.Now()
 	m.sendCommand(id)
 	go m.readReports(id, reports, latest)
 	return process
@@ -162,6 +171,9 @@ func (m *Members) buildCommand(id certificate.MemberID, _ string) *exec.Cmd {
 // sendCommand needs the mutex.
 func (m *Members) sendCommand(id certificate.MemberID) {
 	state := m.states[id]
+	if state.commands == nil {
+		return
+	}
 	// A dead process cannot be written to. Its successor gets the command at its start.
 	_ = json.NewEncoder(state.commands).Encode(command{
 		Directory: provision.GetMemberPath(m.options.Directory, id), NetworkPath: m.GetNetworkPath(), IsVolatile: m.options.IsVolatile,
@@ -191,6 +203,9 @@ func (m *Members) readReports(id certificate.MemberID, reports io.Reader, latest
 			}
 		}
 		isNewView := len(next.LeaderOrder) > 0 && (len(latest.LeaderOrder) == 0 || next.viewID != latest.viewID || next.LeaderOrder[0] != latest.LeaderOrder[0])
+		if len(next.LeaderOrder) > 0 && next.State == replica.StateVoting.String() {
+			m.leaders[next.viewID] = next.LeaderOrder[0]
+		}
 		*latest = next
 		m.mutex.Unlock()
 		if isNewView {
@@ -217,24 +232,6 @@ func (m *Members) GetTotals() Totals {
 	totals := m.totals
 	totals.ViewChangeCount, totals.InterSiteBytes = len(m.newViews), m.network.CountInterSiteBytes()
 	return totals
-}
-
-// ViewChange is a view whose new-view message reached a member.
-type ViewChange struct {
-	Epoch uint64 `json:"epoch"`
-	View  uint64 `json:"view"`
-	// Time is at most one report interval after the message.
-	Time time.Time `json:"time"`
-}
-
-// ListViewChanges returns the views that Totals.ViewChangeCount counts, in no order.
-func (m *Members) ListViewChanges() (changes []ViewChange) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for view, reportTime := range m.newViews {
-		changes = append(changes, ViewChange{view.Epoch, view.View, reportTime})
-	}
-	return changes
 }
 
 // SetProfiling starts or ends a CPU profile, cpu.pprof, in each member's directory.
@@ -266,7 +263,7 @@ func NewClientDialer(network *wan.Network, sites []string, site string) func(con
 // ErrHalted means that too many members lost their disks for the council to continue.
 var ErrHalted = errors.New("the council is halted")
 
-// WaitUntilHealthy waits until every member votes, has at least logSize entries,
+// WaitUntilHealthy waits until every member that has been started votes, has at least logSize entries,
 // has convicted every equivocator, and has committed a block since the call.
 func (m *Members) WaitUntilHealthy(ctx context.Context, logSize uint64) error {
 	height := m.findLatestReport().Height + 1
@@ -294,7 +291,7 @@ func (m *Members) checkHealth(height, logSize uint64) (isFinal bool, err error) 
 		switch {
 		case strings.HasPrefix(latest.Reason, "council is halted"):
 			return true, fmt.Errorf("%w: member %d says: %s", ErrHalted, id, latest.Reason)
-		case err != nil:
+		case err != nil || m.states[id].commands == nil:
 		case latest.State != replica.StateVoting.String():
 			err = fmt.Errorf("member %d is %s (%s)", id, cmp.Or(latest.State, "starting"), latest.Reason)
 		case latest.Height < height || latest.LogSize < logSize:

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -39,17 +40,18 @@ func (m *Members) SaveMetrics(ctx context.Context) {
 // WaitUntilBackfilled waits until every member reports that its log has no missing range.
 func (m *Members) WaitUntilBackfilled(ctx context.Context) error {
 	for _, id := range m.options.IDs {
-		for {
-			metrics, err := fetchMetrics(ctx, provision.GetMemberPath(m.options.Directory, id))
-			if err == nil && bytes.Contains(metrics, []byte("\nbulwark_log_missing_ranges 0\n")) {
-				break
-			}
+		for !m.isBackfilled(ctx, id) {
 			if err := wait.Sleep(ctx, scrapeInterval); err != nil {
 				return fmt.Errorf("member %d has not finished its backfill: %w", id, err)
 			}
 		}
 	}
 	return nil
+}
+
+func (m *Members) isBackfilled(ctx context.Context, id certificate.MemberID) bool {
+	metrics, err := fetchMetrics(ctx, provision.GetMemberPath(m.options.Directory, id))
+	return err == nil && bytes.Contains(metrics, []byte("\nbulwark_log_missing_ranges 0\n"))
 }
 
 func fetchMetrics(ctx context.Context, directory string) ([]byte, error) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -12,6 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
@@ -44,7 +51,9 @@ type MachineUsage struct {
 	BusyCores   float64 `json:"busy_cores"`
 	StolenCores float64 `json:"stolen_cores"`
 	// SentMegabytes is the rate of the busiest network interface other than loopback.
-	SentMegabytes float64       `json:"sent_mb_per_second"`
+	SentMegabytes float64 `json:"sent_mb_per_second"`
+	// AcceptedCount counts the TCP connections that the machine accepted.
+	AcceptedCount int           `json:"accepted_connection_count"`
 	Members       []MemberUsage `json:"members"`
 	// Complaints counts the members' complaints about a leader, by cause.
 	Complaints map[string]int `json:"complaints,omitempty"`
@@ -55,6 +64,8 @@ type sample struct {
 	time    time.Time
 	machine machineCounters
 	members []memberCounters
+	// scrapes is done when the submission counts are set.
+	scrapes sync.WaitGroup
 }
 
 type memberCounters struct {
@@ -66,34 +77,85 @@ type memberCounters struct {
 }
 
 // MeasurePhases returns the usage between each two consecutive boundaries, which are offsets from origin.
-// It returns after the last boundary, or with an error when ctx ends.
+// It returns after the last boundary, or with an error when ctx ends. After a restart of the machine,
+// the phases that have ended are those in Options.UsagePath, or else empty.
 func (m *Members) MeasurePhases(ctx context.Context, origin time.Time, boundaries []time.Duration, schedule []faults.Fault) ([]MachineUsage, error) {
-	samples := make([]sample, len(boundaries))
-	var scrapes sync.WaitGroup
-	defer scrapes.Wait()
-	for index, offset := range boundaries {
+	endedCount, _ := slices.BinarySearch(boundaries[1:], m.options.ResumeOffset)
+	phases := make([]MachineUsage, endedCount)
+	saved, err := m.readUsage()
+	if err != nil {
+		return nil, err
+	}
+	copy(phases, saved)
+	// A scrape of a paused member must not delay the next sample.
+	samples := make(chan *sample, len(boundaries))
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		var previous *sample
+		for next := range samples {
+			next.scrapes.Wait()
+			if previous != nil {
+				phases = append(phases, m.compareSamples(previous, next))
+				err = errors.Join(err, m.saveUsage(phases))
+			}
+			previous = next
+		}
+		return err
+	})
+	for _, offset := range boundaries[endedCount:] {
 		if slices.ContainsFunc(schedule, func(fault faults.Fault) bool {
 			return fault.Start() == offset && (fault.Kind.IsCrash() || fault.Kind == faults.Pause)
 		}) {
 			offset -= sampleLead
 		}
-		if err := wait.Sleep(ctx, time.Until(origin.Add(offset))); err != nil {
-			return nil, err
+		if err = wait.Sleep(ctx, time.Until(origin.Add(offset))); err != nil {
+			break
 		}
-		samples[index] = m.takeSample(ctx, &scrapes)
+		samples <- m.takeSample(ctx)
 	}
-	scrapes.Wait()
-	var phases []MachineUsage
-	for index := 1; index < len(samples); index++ {
-		phases = append(phases, m.compareSamples(&samples[index-1], &samples[index]))
+	close(samples)
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return nil, err
 	}
 	m.countComplaints(phases, origin, boundaries)
 	return phases, nil
 }
 
-// takeSample returns at once. The submission counts are set when scrapes is done.
-func (m *Members) takeSample(ctx context.Context, scrapes *sync.WaitGroup) sample {
-	result := sample{time: time.Now(), machine: readMachineCounters(), members: make([]memberCounters, len(m.options.IDs))}
+func (m *Members) readUsage() (phases []MachineUsage, err error) {
+	data, err := os.ReadFile(m.options.UsagePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(data, &phases)
+	return phases, err
+}
+
+// saveUsage also syncs the members' logs, which have their complaints.
+func (m *Members) saveUsage(phases []MachineUsage) error {
+	if m.options.UsagePath == "" {
+		return nil
+	}
+	for _, id := range m.options.IDs {
+		// An absent member has no log.
+		if file, err := os.Open(m.getLogPath(id)); err == nil {
+			if err := errors.Join(file.Sync(), file.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	return disk.WriteFileAtomically(disk.OS{}, m.options.UsagePath, codec.EncodeJSON(phases))
+}
+
+func (m *Members) getLogPath(id certificate.MemberID) string {
+	return filepath.Join(provision.GetMemberPath(m.options.Directory, id), localcouncil.LogFile)
+}
+
+// takeSample returns at once.
+func (m *Members) takeSample(ctx context.Context) *sample {
+	result := &sample{time: time.Now(), machine: readMachineCounters(), members: make([]memberCounters, len(m.options.IDs))}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for index, id := range m.options.IDs {
@@ -101,7 +163,7 @@ func (m *Members) takeSample(ctx context.Context, scrapes *sync.WaitGroup) sampl
 		counters := &result.members[index]
 		counters.cpuSeconds = m.states[id].cpuSeconds
 		counters.sentSize = m.network.CountSentBytes(getEndpoint(m.sites, member))
-		scrapes.Go(func() {
+		result.scrapes.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 			defer cancel()
 			metrics, _ := fetchMetrics(ctx, provision.GetMemberPath(m.options.Directory, id)) // without metrics, Sscan fails
@@ -121,6 +183,7 @@ func (m *Members) compareSamples(first, last *sample) MachineUsage {
 		BusyCores:     computeRate(last.machine.busySeconds - first.machine.busySeconds),
 		StolenCores:   computeRate(last.machine.stolenSeconds - first.machine.stolenSeconds),
 		SentMegabytes: computeRate(last.machine.countSentBytesSince(first.machine) / 1e6),
+		AcceptedCount: int(last.machine.acceptedCount - first.machine.acceptedCount),
 	}
 	var cpuSeconds float64
 	for index, id := range m.options.IDs {
@@ -145,7 +208,7 @@ func (m *Members) compareSamples(first, last *sample) MachineUsage {
 // countComplaints reads the members' logs. They are only for diagnosis, so it skips what it cannot read.
 func (m *Members) countComplaints(phases []MachineUsage, origin time.Time, boundaries []time.Duration) {
 	for _, id := range m.options.IDs {
-		text, _ := os.ReadFile(filepath.Join(provision.GetMemberPath(m.options.Directory, id), localcouncil.LogFile))
+		text, _ := os.ReadFile(m.getLogPath(id))
 		for line := range bytes.Lines(text) {
 			var entry struct {
 				Time  time.Time `json:"time"`

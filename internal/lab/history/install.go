@@ -55,7 +55,7 @@ func readLayout(councilDirectory string) (layout logstore.Layout, err error) {
 	return layout, err
 }
 
-func installTemplates(councilDirectory string, lags map[certificate.MemberID]uint64, layout logstore.Layout) (err error) {
+func installTemplates(councilDirectory string, lags map[certificate.MemberID]uint64, layout logstore.Layout) error {
 	ids, err := provision.ListMembers(councilDirectory)
 	if err != nil {
 		return err
@@ -65,7 +65,7 @@ func installTemplates(councilDirectory string, lags map[certificate.MemberID]uin
 			return fmt.Errorf("council %s has no member %d", councilDirectory, id)
 		}
 	}
-	var dataPaths []string
+	dataLags := map[string]uint64{}
 	minLag := uint64(math.MaxUint64)
 	for _, id := range ids {
 		if _, err := os.Stat(getTemplatePath(councilDirectory, lags[id])); err != nil {
@@ -75,27 +75,43 @@ func installTemplates(councilDirectory string, lags map[certificate.MemberID]uin
 		if err != nil {
 			return err
 		}
-		dataPaths, minLag = append(dataPaths, dataPath), min(minLag, lags[id])
+		dataLags[dataPath], minLag = lags[id], min(minLag, lags[id])
 	}
+	_, err = installSealed(councilDirectory, dataLags, minLag, layout)
+	return err
+}
+
+// InstallElsewhere is Install for members that are not in councilDirectory. lags holds the lag for each one's data directory.
+// Generation is deterministic, so each machine can generate the same history for its own members. It returns the size of the complete log.
+func InstallElsewhere(councilDirectory string, lags map[string]uint64) (logSize uint64, err error) {
+	layout, err := readLayout(councilDirectory)
+	if err != nil {
+		return 0, err
+	}
+	return installSealed(councilDirectory, lags, 0, layout)
+}
+
+// installSealed installs a template in each data directory of lags. It seals the one of minLag, and returns its size.
+func installSealed(councilDirectory string, lags map[string]uint64, minLag uint64, layout logstore.Layout) (logSize uint64, err error) {
 	sealedPath := getTemplatePath(councilDirectory, minLag) + ".sealed"
 	defer func() { err = errors.Join(err, os.RemoveAll(sealedPath)) }()
 	seal, err := sealTemplate(councilDirectory, getTemplatePath(councilDirectory, minLag), sealedPath, layout)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	for i, id := range ids {
-		source := getTemplatePath(councilDirectory, lags[id])
-		if lags[id] == minLag {
+	for dataPath, lag := range lags {
+		source := getTemplatePath(councilDirectory, lag)
+		if lag == minLag {
 			source = sealedPath
 		}
-		if err := cloneDirectory(source, dataPaths[i]); err != nil {
-			return err
+		if err := cloneDirectory(source, dataPath); err != nil {
+			return 0, err
 		}
-		if err := createWAL(dataPaths[i], &seal); err != nil {
-			return err
+		if err := createWAL(dataPath, &seal); err != nil {
+			return 0, err
 		}
 	}
-	return nil
+	return seal.LogSize, nil
 }
 
 // sealTemplate writes a copy of a template that ends with a seal.

@@ -11,13 +11,18 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/cli"
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // Main is a TestMain that lets the test binary be a child process of the lab.
 func Main(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == auditor.Command {
+		os.Exit(cli.Run(os.Args[2:]))
+	}
 	runChild := map[string]func(context.Context, io.Reader, io.Writer) error{
 		harness.AgentCommand: harness.RunAgent, lab.FloodCommand: lab.RunFlood,
 	}[strings.Join(os.Args[1:], " ")]

@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -18,13 +20,20 @@ import (
 
 // CreateArchive writes a new council to a ZIP file at path. Every run on several machines starts from a copy of it.
 // It is small, since most of a new member's data is the zeros of its WAL.
-func CreateArchive(path string, options provision.Options) (err error) {
+// Unless log is zero, the archive also describes a log that the members have from the start.
+func CreateArchive(path string, options provision.Options, log InitialLog) (err error) {
 	options.Directory, err = os.MkdirTemp("", "bulwark-lab-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+	if log.RequestCount > 0 {
+		options.Time = time.Now().Add(-log.buildOptions().GetDuration())
+	}
 	if _, err := lab.InitCouncil(options); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(options.Directory, initialLogFile), codec.EncodeJSON(log), 0o600); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

@@ -34,7 +34,7 @@ var (
 	floodTolerated = []Target{limitPhaseP99(3, 500), noViewChange}
 )
 
-var catalog = slices.Concat(loadScenarios, crashScenarios, leaderScenarios, memberScenarios, floodScenarios)
+var catalog = slices.Concat(loadScenarios, crashScenarios, leaderScenarios, memberScenarios, floodScenarios, []Scenario{incident})
 
 var loadScenarios = []Scenario{
 	newLoadScenario("steady", "The rate of an incident", "2000:3s,2000:12s", 2).withCommonTargets(noViewChange),
@@ -124,3 +124,11 @@ var floodScenarios = []Scenario{
 	newFaultScenario("withhold-slow-colluders", "Ten members withhold requests, one as a slow leader, beside colluders-small", 14).withTimeout(10),
 	newFaultScenario("relays-colluders", "Ten members relay late and flood, beside colluders-small", 11).withTimeout(10),
 }
+
+// incident is meant for many machines, with auditors and with an archive in which member 30 lags.
+var incident = Scenario{
+	Name: "incident", Description: "Redemptions, a site cut off, a site's power loss, a catch-up, and then ten lying members and ten flooding principals",
+	Phases: "300:20s,1000:10s,2000:230s", Timeout: 30 * time.Second, Schedule: "incident", RedeemFraction: 0.9, MaxRedeemDelay: 10 * time.Second,
+}.withCommonTargets(
+	restrictToSeveralMachines(quorumSideServed), restrictToSeveralMachines(quorumSideWait), restrictToSeveralMachines(viewChangesExplained),
+)

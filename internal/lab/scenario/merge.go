@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 )
 
@@ -64,13 +66,14 @@ func FindOutputs(directories []string) ([]RunOutput, error) {
 }
 
 // Merge returns the result of the run. It fails unless every machine has done its part.
-func (o RunOutput) Merge(membership *certificate.Membership) (*Result, error) {
+// dataDirectory, if set, is the DataDirectory of a machine with members that kept its data.
+func (o RunOutput) Merge(ctx context.Context, membership *certificate.Membership, dataDirectory string) (*Result, error) {
 	first := o.parts[slices.Min(slices.Collect(maps.Keys(o.parts)))]
 	scenario, err := Find(first.Scenario)
 	if err != nil {
 		return nil, err
 	}
-	result, err := o.mergeParts(&scenario, membership, first.Part)
+	result, err := o.mergeParts(ctx, &scenario, membership, first.Part, dataDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("%s at %d: %w", first.Scenario, first.Start.Unix(), err)
 	}
@@ -78,13 +81,12 @@ func (o RunOutput) Merge(membership *certificate.Membership) (*Result, error) {
 	return result, nil
 }
 
-func (o RunOutput) mergeParts(scenario *Scenario, membership *certificate.Membership, first *Part) (*Result, error) {
+func (o RunOutput) mergeParts(ctx context.Context, scenario *Scenario, membership *certificate.Membership, first *Part, dataDirectory string) (*Result, error) {
 	load, err := scenario.BuildLoad(first.Settings)
 	if err := cmp.Or(err, o.checkCompleteness(first)); err != nil {
 		return nil, err
 	}
-	var members []*lab.MemberReport
-	var records []*record.Record
+	var outputs lab.MachineOutputs
 	var violations []string
 	var capacity, loadCPUSeconds float64
 	for index := range first.MachineCount {
@@ -92,24 +94,46 @@ func (o RunOutput) mergeParts(scenario *Scenario, membership *certificate.Member
 		for _, failure := range part.ListFailures() {
 			violations = append(violations, fmt.Sprintf("%s (machine %d)", failure, index))
 		}
+		outputs.AuditCalls = append(outputs.AuditCalls, part.Audit...)
 		if part.Members != nil {
-			members = append(members, part.Members)
+			outputs.Members = append(outputs.Members, part.Members)
+		}
+		if part.Load == nil {
 			continue
 		}
 		history, err := record.Read(part.historyPath)
 		if err != nil {
 			return nil, err
 		}
-		records = append(records, history...)
+		outputs.Records = append(outputs.Records, history...)
 		capacity += part.Load.Capacity
 		loadCPUSeconds += part.Load.LoadCPUSeconds
 	}
-	summary, err := lab.MergeReports(membership, &load, first.Start, members, records)
+	if dataDirectory != "" {
+		outputs.KeptLogs, err = o.findKeptLogs(dataDirectory)
+		if err != nil {
+			return nil, err
+		}
+	}
+	outputs.AuditCalls, err = auditor.AppendJoin(ctx, outputs.AuditCalls)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := lab.MergeReports(ctx, membership, &load, first.Start, outputs)
 	if err != nil {
 		return nil, err
 	}
 	summary.Capacity, summary.LoadCPUSeconds, summary.Violations = capacity, loadCPUSeconds, append(summary.Violations, violations...)
 	return scenario.buildResult(first.Settings, first.MachineCount, summary), nil
+}
+
+func (o RunOutput) findKeptLogs(dataDirectory string) (*lab.StoredLogs, error) {
+	for index := range len(o.parts) {
+		if logs, err := readStoredLogs(getRunDirectory(dataDirectory, o.parts[index].Part)); err != nil || logs != nil {
+			return logs, err
+		}
+	}
+	return nil, fmt.Errorf("%s has no members' data of this run: join needs --keep-data", dataDirectory)
 }
 
 // checkCompleteness requires a part of each machine, with the settings of first.
@@ -121,7 +145,7 @@ func (o RunOutput) checkCompleteness(first *Part) error {
 			missingIndexes = append(missingIndexes, index)
 		case part.Scenario != first.Scenario || part.Settings != first.Settings || part.MachineCount != first.MachineCount:
 			return fmt.Errorf("machines %d and %d had different arguments", first.MachineIndex, index)
-		case part.Error != "" || part.Members == nil && part.Load == nil:
+		case part.Error != "" || part.Members == nil && part.Load == nil && part.Audit == nil:
 			return fmt.Errorf("machine %d failed: %q", index, part.Error)
 		}
 	}

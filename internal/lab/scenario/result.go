@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 )
 
@@ -88,6 +90,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	if r.Redeem != nil {
 		fmt.Fprintf(table, "%d of %d redemptions failed; p99 %.0f ms.\n", r.Redeem.FailedCount, r.Redeem.OfferedCount, restoreInfinity(r.Redeem.P99))
 	}
+	r.writeMachineFindings(table)
 	failures := r.ListFailures()
 	for _, failure := range failures {
 		fmt.Fprintf(table, "Failed: %q\n", failure)
@@ -97,6 +100,32 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	return table.Flush()
+}
+
+// writeMachineFindings writes what only a run on several machines measures.
+func (r *Result) writeMachineFindings(table io.Writer) {
+	if r.QuorumSide == nil {
+		return
+	}
+	fmt.Fprintf(table, "Calls on the side with a quorum, without %d others:\n", r.QuorumSide.OmittedCount)
+	fmt.Fprintln(table, "call\tcount\tfailed\tp50 ms\tp99 ms\tmax ms\tfirst error")
+	for _, byKind := range []map[string]record.Statistics{r.QuorumSide.Calls, r.QuorumSide.Audit} {
+		for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+			calls := byKind[kind]
+			fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.200q\n", kind, calls.OfferedCount, calls.FailedCount,
+				restoreInfinity(calls.P50), restoreInfinity(calls.P99), restoreInfinity(calls.Max), r.QuorumSide.Errors[kind])
+		}
+	}
+	for _, change := range r.ViewChanges {
+		fmt.Fprintf(table, "At %v s, view %d of epoch %d replaced member %d (%s).\n", change.Seconds, change.View, change.Epoch, change.ReplacedLeader, cmp.Or(change.Fault, "no fault"))
+	}
+	for _, restart := range r.Restarts {
+		fmt.Fprintf(table, "At %v s, member %d started. It voted after %v s, and had the whole log after %v s.\n",
+			restart.StartSeconds, restart.ID, cmp.Or(restart.VotingSeconds, math.Inf(1)), cmp.Or(restart.CompleteSeconds, math.Inf(1)))
+	}
+	if r.CheckedEntryCount > 0 {
+		fmt.Fprintf(table, "Every call was checked against a log of %d entries.\n", r.CheckedEntryCount)
+	}
 }
 
 // FormatLine returns the machine's main figures of each phase, and its failures.
@@ -116,6 +145,10 @@ func (p *Part) FormatLine() string {
 				line += fmt.Sprintf("(%d of %d failed)", phase.FailedCount, phase.OfferedCount)
 			}
 		}
+	}
+	if p.Audit != nil {
+		failed := slices.DeleteFunc(slices.Clone(p.Audit), func(call auditor.Call) bool { return call.Error == "" })
+		line += fmt.Sprintf(" %d of %d audit commands failed", len(failed), len(p.Audit))
 	}
 	for _, failure := range p.ListFailures() {
 		line += fmt.Sprintf(" %q", failure)

@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ type Scenario struct {
 	Schedule       string  `json:"schedule,omitzero"`
 	UrgentFraction float64 `json:"urgent_fraction,omitzero"`
 	BurstSite      string  `json:"burst_site,omitzero"`
+	// RedeemFraction and MaxRedeemDelay are those of lab.Load. Settings can replace the fraction.
+	RedeemFraction float64       `json:"redeem_fraction,omitzero"`
+	MaxRedeemDelay time.Duration `json:"-"`
 	// OmitsWAN leaves out the emulated WAN on one machine.
 	OmitsWAN bool `json:"omits_wan,omitzero"`
 	// Targets apply with gateways, and LightTargets with light clients.
@@ -68,10 +72,16 @@ type Settings struct {
 	// MemberCount may be below 31, and RateFactor other than 1, for a rehearsal.
 	MemberCount int     `json:"member_count"`
 	RateFactor  float64 `json:"rate_factor"`
+	// TimeFactor, if set, multiplies the times of the load and of the faults, for a rehearsal.
+	TimeFactor float64 `json:"time_factor,omitzero"`
 	// LightClientCount applies to the names that end in LightSuffix.
 	LightClientCount int `json:"light_client_count"`
 	// RedeemFraction is that of lab.Load.
 	RedeemFraction float64 `json:"redeem_fraction,omitzero"`
+	// AuditorCount is the number of machines that audit.
+	AuditorCount int `json:"auditor_count,omitzero"`
+	// ExternalDelaySeconds, if set, is that of each partition and power loss.
+	ExternalDelaySeconds float64 `json:"external_delay_s,omitzero"`
 }
 
 // DefaultSettings are those for which the targets are set.
@@ -79,14 +89,21 @@ var DefaultSettings = Settings{Seed: 1, MemberCount: provision.DefaultMemberCoun
 
 // isFullSize reports whether the targets apply.
 func (s Settings) isFullSize(isLight bool) bool {
-	return s.MemberCount == DefaultSettings.MemberCount && s.RateFactor == 1 && (!isLight || s.LightClientCount == DefaultLightClientCount)
+	return s.MemberCount == DefaultSettings.MemberCount && s.RateFactor == 1 && s.getTimeFactor() == 1 && (!isLight || s.LightClientCount == DefaultLightClientCount)
+}
+
+func (s Settings) getTimeFactor() float64 { return cmp.Or(s.TimeFactor, 1) }
+
+func (s Settings) scaleDuration(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * s.getTimeFactor()).Round(time.Millisecond)
 }
 
 // BuildLoad returns the load and the faults of all machines together.
 func (s *Scenario) BuildLoad(settings Settings) (load lab.Load, err error) {
 	load = lab.Load{
-		Seed: settings.Seed, Duration: s.Duration, Timeout: s.Timeout, RetryCount: retryCount,
-		UrgentFraction: s.UrgentFraction, BurstSite: s.BurstSite, RedeemFraction: settings.RedeemFraction,
+		Seed: settings.Seed, Duration: settings.scaleDuration(s.Duration), Timeout: s.Timeout, RetryCount: retryCount,
+		UrgentFraction: s.UrgentFraction, BurstSite: s.BurstSite,
+		RedeemFraction: cmp.Or(settings.RedeemFraction, s.RedeemFraction), MaxRedeemDelay: settings.scaleDuration(s.MaxRedeemDelay),
 	}
 	if s.IsLight {
 		load.ClientCount = settings.LightClientCount
@@ -97,6 +114,7 @@ func (s *Scenario) BuildLoad(settings Settings) (load lab.Load, err error) {
 	}
 	for index := range load.Phases {
 		load.Phases[index].Rate *= settings.RateFactor
+		load.Phases[index].Duration = settings.scaleDuration(load.Phases[index].Duration)
 		if s.Duration == 0 {
 			load.Duration += load.Phases[index].Duration
 		}
@@ -112,7 +130,16 @@ func (s *Scenario) BuildLoad(settings Settings) (load lab.Load, err error) {
 		return load, fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
 	for index := range load.Faults {
-		load.Faults[index].Rate *= settings.RateFactor
+		fault := &load.Faults[index]
+		fault.Rate *= settings.RateFactor
+		fault.StartSeconds *= settings.getTimeFactor()
+		fault.EndSeconds *= settings.getTimeFactor()
+		if fault.Kind.CanBeExternal() {
+			fault.ExternalDelaySeconds = settings.ExternalDelaySeconds
+		}
+		if fault.IsExternal() && fault.Target.DependsOnLeader() {
+			return load, fmt.Errorf("scenario %s: the target of its %s depends on the leader, so it cannot be external", s.Name, fault.Kind)
+		}
 	}
 	if settings.MemberCount < DefaultSettings.MemberCount {
 		load.Faults = shrinkSchedule(load.Faults, settings.MemberCount)

@@ -74,7 +74,7 @@ func TestEveryFaultHasEveryKind(t *testing.T) {
 func TestEveryTargetCanBeEvaluated(t *testing.T) {
 	for _, listed := range List() {
 		load := require.Value(listed.BuildLoad(DefaultSettings))
-		summary := require.Value(lab.MergeReports(nil, &load, time.Now(), nil, nil))
+		summary := require.Value(lab.MergeReports(t.Context(), nil, &load, time.Now(), lab.MachineOutputs{}))
 		targets := slices.Concat(listed.Targets, listed.LightTargets)
 		require.Equal(t, "the results of "+listed.Name, len(evaluateTargets(targets, summary, 2)), len(targets))
 	}
@@ -95,7 +95,7 @@ func TestRolesCoverEveryMemberAndTheWholeLoad(t *testing.T) {
 		hostCount, machineCount int
 	}{{false, 5, 6}, {false, 5, 8}, {false, 5, 10}, {true, 31, 36}, {true, 31, 1000}} {
 		members := listMembers(31, layout.hasOwnHost)
-		roles := require.Value(AssignRoles(members, layout.machineCount))
+		roles := require.Value(AssignRoles(members, layout.machineCount, 0))
 		require.Equal(t, "the role count", len(roles), layout.machineCount)
 		memberCount, siteFractions, attackFraction := 0, map[string]float64{}, 0.0
 		for _, role := range roles[:layout.hostCount] {
@@ -113,8 +113,36 @@ func TestRolesCoverEveryMemberAndTheWholeLoad(t *testing.T) {
 				t.Fatalf("%+v: the sites have %v of the load, and all have %v of the floods", layout, siteFractions, attackFraction)
 			}
 		}
-		if _, err := AssignRoles(members, layout.hostCount); err == nil {
+		if _, err := AssignRoles(members, layout.hostCount, 0); err == nil {
 			t.Errorf("%+v: AssignRoles accepted a run without a load machine", layout)
 		}
+	}
+}
+
+func TestAuditorsCoverEachSiteAndEachShardOnce(t *testing.T) {
+	for auditorCount, expectedShardCount := range map[int]int{3: 0, 7: 2, 100: 20} {
+		roles := require.Value(AssignRoles(listMembers(31, true), 200, auditorCount))
+		var mirrorSites []string
+		shardCount := 0
+		for _, role := range roles[len(roles)-auditorCount:] {
+			require.Equal(t, "the shard count", role.Auditor.ShardCount, expectedShardCount)
+			if role.Auditor.HasMirror {
+				mirrorSites = append(mirrorSites, role.Auditor.Site)
+			}
+			if role.Auditor.ShardNumber > 0 {
+				shardCount++
+				require.Equal(t, "the next shard", role.Auditor.ShardNumber, shardCount)
+			}
+		}
+		require.Equal(t, "the role count", len(roles), 200)
+		require.Equal(t, "the shards", shardCount, expectedShardCount)
+		require.Equal(t, "the sites with a mirror", len(slices.Compact(mirrorSites)), min(auditorCount, 5))
+	}
+}
+
+func TestExternalFaultMustNotDependOnTheLeader(t *testing.T) {
+	found := require.Value(Find("leader-site-partitioned"))
+	if _, err := found.BuildLoad(Settings{MemberCount: 31, RateFactor: 1, ExternalDelaySeconds: 1}); err == nil {
+		t.Error("BuildLoad left a partition of the leader's site to the operator, who cannot know that site")
 	}
 }

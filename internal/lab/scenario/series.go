@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/lab"
-	"github.com/bulwark-council/bulwark/internal/lab/harness"
-	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
+	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -38,7 +36,9 @@ type Series struct {
 	DataDirectory, OutputDirectory string
 	// IsProfiling adds each member's CPU profile to the output.
 	IsProfiling bool
-	Logger      *slog.Logger
+	// KeepsData leaves the members' data of each run in DataDirectory, for RunOutput.Merge.
+	KeepsData bool
+	Logger    *slog.Logger
 }
 
 // Part is one machine's output of one run.
@@ -49,9 +49,10 @@ type Part struct {
 	Label        string    `json:"label,omitzero"`
 	MachineIndex int       `json:"machine"`
 	MachineCount int       `json:"machine_count"`
-	// Members is set on a machine with members, and Load on the others, unless there is an Error.
+	// One of Members, Load and Audit is set, unless there is an Error.
 	Members *lab.MemberReport `json:"members,omitzero"`
 	Load    *lab.Summary      `json:"load,omitzero"`
+	Audit   []auditor.Call    `json:"audit,omitzero"`
 	Error   string            `json:"error,omitzero"`
 }
 
@@ -102,13 +103,22 @@ func (s *Series) planRuns() (runs []plannedRun, end time.Time, err error) {
 }
 
 // Run carries out the series, and calls report after each run. The failure of a run is in its Part, and does not end the series.
+// After a restart of the machine, it skips the runs that have an output, and resumes the members of the one in progress.
 func (s *Series) Run(ctx context.Context, report func(*Part) error) error {
 	runs, end, err := s.planRuns()
 	if err != nil {
 		return err
 	}
 	s.Logger.Info("planned the series", "machine", s.MachineIndex, "sites", s.Role.Share.Sites, "member_count", len(s.Role.MemberIDs), "end", end)
+	if len(s.Role.MemberIDs) > 0 {
+		if _, err := GenerateInitialLog(ctx, s.ArchivePath, s.DataDirectory, s.Logger); err != nil {
+			return err
+		}
+	}
 	for _, run := range runs {
+		if _, err := os.Stat(s.getOutputPrefix(&run) + partSuffix); err == nil {
+			continue
+		}
 		if err := wait.Sleep(ctx, time.Until(run.setupStart)); err != nil {
 			return err
 		}
@@ -123,16 +133,20 @@ func (s *Series) Run(ctx context.Context, report func(*Part) error) error {
 	return nil
 }
 
+// getOutputPrefix returns the path of this machine's files of run, without their suffixes.
+func (s *Series) getOutputPrefix(run *plannedRun) string {
+	return filepath.Join(s.OutputDirectory, fmt.Sprintf("%d-%s", run.timeline.Start.Unix(), run.name), fmt.Sprintf("machine-%03d", s.MachineIndex))
+}
+
 // runPart returns an error only if it cannot write its output, or ctx has ended.
 func (s *Series) runPart(ctx context.Context, run *plannedRun) (*Part, error) {
 	part := &Part{Scenario: run.name, Settings: s.Settings, Start: run.timeline.Start, Label: s.Label, MachineIndex: s.MachineIndex, MachineCount: s.MachineCount}
-	outputDirectory := filepath.Join(s.OutputDirectory, fmt.Sprintf("%d-%s", part.Start.Unix(), run.name))
-	if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
+	outputPrefix := s.getOutputPrefix(run)
+	if err := os.MkdirAll(filepath.Dir(outputPrefix), 0o750); err != nil {
 		return nil, err
 	}
-	outputPrefix := filepath.Join(outputDirectory, fmt.Sprintf("machine-%03d", s.MachineIndex))
 	run.load.HistoryPath = outputPrefix + historySuffix
-	if err := s.measurePart(ctx, run, part, outputDirectory); err != nil {
+	if err := s.measurePart(ctx, run, part); err != nil {
 		part.Error = err.Error()
 	}
 	encoded, err := json.Marshal(part)
@@ -140,32 +154,4 @@ func (s *Series) runPart(ctx context.Context, run *plannedRun) (*Part, error) {
 		return nil, err
 	}
 	return part, errors.Join(os.WriteFile(outputPrefix+partSuffix, append(encoded, '\n'), 0o600), context.Cause(ctx))
-}
-
-func (s *Series) measurePart(ctx context.Context, run *plannedRun, part *Part, outputDirectory string) (err error) {
-	if delay := time.Since(run.timeline.Start); delay > 0 {
-		return fmt.Errorf("the setup time had ended %v before this machine began", delay.Round(time.Millisecond))
-	}
-	directory, err := os.MkdirTemp(s.DataDirectory, "bulwark-lab-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	if err := extractArchive(s.ArchivePath, directory, s.Role.MemberIDs); err != nil {
-		return err
-	}
-	if len(s.Role.MemberIDs) == 0 {
-		part.Load, err = lab.OfferTimedLoad(ctx, directory, &run.load, s.Role.Share, run.timeline)
-		return err
-	}
-	part.Members, err = lab.RunTimedMembers(ctx, directory, s.Role.MemberIDs, &run.load, run.timeline, s.IsProfiling)
-	for _, id := range s.Role.MemberIDs {
-		for _, name := range []string{localcouncil.LogFile, harness.MetricsFile, "cpu.pprof"} {
-			// A member has no log if it did not start, and no profile without IsProfiling.
-			if data, readError := os.ReadFile(filepath.Join(provision.GetMemberPath(directory, id), name)); readError == nil {
-				err = errors.Join(err, os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("%02d-%s", id, name)), data, 0o600))
-			}
-		}
-	}
-	return err
 }

@@ -47,7 +47,7 @@ func TestBurstsOnOneMachineReplaceTheLoadOfTheirSite(t *testing.T) {
 
 // runSeries runs scenario with a machine for each of four members and two for the load, and returns their parts.
 func runSeries(t *testing.T, scenario Scenario, archivePath, outputDirectory string, setupTime time.Duration) []*Part {
-	roles := require.Value(AssignRoles(require.Value(ReadCouncil(archivePath)).Membership().Members(), 6))
+	roles := require.Value(AssignRoles(require.Value(ReadCouncil(archivePath)).Membership().Members(), 6, 0))
 	parts := make([]*Part, len(roles))
 	var machines errgroup.Group
 	start := time.Now()
@@ -79,7 +79,7 @@ func TestMachineForEachMemberCutsOffASiteWithItsClients(t *testing.T) {
 	archivePath := filepath.Join(t.TempDir(), "council.zip")
 	require.NoError(t, CreateArchive(archivePath, provision.Options{
 		MemberCount: 4, Hosts: []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}, BasePort: require.Value(provision.FindFreeBasePort(4)),
-	}))
+	}, InitialLog{}))
 	// The setup time is the operator's estimate of the machines' speed, so a slow one gets more.
 	setupTime, outputDirectory := 5*time.Second, t.TempDir()
 	for slices.ContainsFunc(runSeries(t, scenario, archivePath, outputDirectory, setupTime), isSetupLate) && setupTime < 20*time.Second {
@@ -88,7 +88,7 @@ func TestMachineForEachMemberCutsOffASiteWithItsClients(t *testing.T) {
 	membership := require.Value(ReadCouncil(archivePath)).Membership()
 	mergeOutputs := func() (*Result, error) {
 		output := require.Value(FindOutputs([]string{outputDirectory}))[0]
-		return output.mergeParts(&scenario, membership, output.parts[0].Part)
+		return output.mergeParts(t.Context(), &scenario, membership, output.parts[0].Part, "")
 	}
 	result := require.Value(mergeOutputs())
 	require.Equal(t, "the failures", strings.Join(result.ListFailures(), "; "), "")

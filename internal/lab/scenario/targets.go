@@ -124,10 +124,23 @@ var (
 			return float64(submissionCount) / float64(max(summary.OfferedCount, 1)), 1.3
 		},
 	}
-	boundedMemory   = limitFigure("max_member_rss_bytes", 1<<30, func(summary *lab.Summary) float64 { return float64(summary.MaxMemberRSSBytes) })
-	urgentServed    = limitFigure("failed_count of urgent requests", 0, func(summary *lab.Summary) float64 { return float64(summary.Urgent.FailedCount) })
-	tenConvicted    = limitFigure("the number of the ten equivocators without a conviction", 0, func(summary *lab.Summary) float64 { return float64(10 - summary.EvidenceCount) })
-	quickConviction = limitFigure("conviction_ms", 5000, func(summary *lab.Summary) float64 { return summary.FaultWindows[0].Conviction })
+	boundedMemory    = limitFigure("max_member_rss_bytes", 1<<30, func(summary *lab.Summary) float64 { return float64(summary.MaxMemberRSSBytes) })
+	urgentServed     = limitFigure("failed_count of urgent requests", 0, func(summary *lab.Summary) float64 { return float64(summary.Urgent.FailedCount) })
+	tenConvicted     = limitFigure("the number of the ten equivocators without a conviction", 0, func(summary *lab.Summary) float64 { return float64(10 - summary.EvidenceCount) })
+	quickConviction  = limitFigure("conviction_ms", 5000, func(summary *lab.Summary) float64 { return summary.FaultWindows[0].Conviction })
+	quorumSideServed = limitFigure("the number of failed calls and audit commands on the side with a quorum", 0, func(summary *lab.Summary) (failedCount float64) {
+		for _, byKind := range []map[string]record.Statistics{summary.QuorumSide.Calls, summary.QuorumSide.Audit} {
+			for _, statistics := range byKind {
+				failedCount += float64(statistics.FailedCount)
+			}
+		}
+		return failedCount
+	})
+	quorumSideWait = limitFigure("max_ms of the requests on the side with a quorum", 1200,
+		func(summary *lab.Summary) float64 { return summary.QuorumSide.Calls["request"].Max })
+	viewChangesExplained = limitFigure("the number of view changes that replaced a correct leader", 0, func(summary *lab.Summary) float64 {
+		return float64(len(slices.DeleteFunc(slices.Clone(summary.ViewChanges), func(change lab.ViewChangeSummary) bool { return change.Fault != "" })))
+	})
 	// The checks of P3 and P4 show that the site approves nothing and rejoins.
 	otherSitesServed = limitFigure("failed_count outside north", 0,
 		func(summary *lab.Summary) float64 {
