@@ -130,5 +130,6 @@ var incident = Scenario{
 	Name: "incident", Description: "Redemptions, a site cut off, a site's power loss, a catch-up, and then ten lying members and ten flooding principals",
 	Phases: "300:20s,1000:10s,2000:230s", Timeout: 30 * time.Second, Schedule: "incident", RedeemFraction: 0.9, MaxRedeemDelay: 10 * time.Second,
 }.withCommonTargets(
-	restrictToSeveralMachines(quorumSideServed), restrictToSeveralMachines(quorumSideWait), restrictToSeveralMachines(viewChangesExplained),
+	restrictToSeveralMachines(quorumSideServed), restrictToSeveralMachines(quorumSideWait),
+	restrictToSeveralMachines(viewChangesExplained), restrictToSeveralMachines(leaderCutOff),
 )

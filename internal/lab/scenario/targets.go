@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 )
 
@@ -140,6 +141,13 @@ var (
 		func(summary *lab.Summary) float64 { return summary.QuorumSide.Calls["request"].Max })
 	viewChangesExplained = limitFigure("the number of view changes that replaced a correct leader", 0, func(summary *lab.Summary) float64 {
 		return float64(len(slices.DeleteFunc(slices.Clone(summary.ViewChanges), func(change lab.ViewChangeSummary) bool { return change.Fault != "" })))
+	})
+	// A view change before the partition would move the leader away from its site.
+	leaderCutOff = limitFigure("the number of partitions that missed the leader", 0, func(summary *lab.Summary) float64 {
+		if slices.ContainsFunc(summary.ViewChanges, func(change lab.ViewChangeSummary) bool { return change.Fault == faults.Partition }) {
+			return 0
+		}
+		return 1
 	})
 	// The checks of P3 and P4 show that the site approves nothing and rejoins.
 	otherSitesServed = limitFigure("failed_count outside north", 0,
