@@ -41,6 +41,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [redemption-witness](redemption-witness.md): The design of citations that lost, whose proofs travel unlogged
 - [device-confirmations](device-confirmations.md): Cheaper confirmations beside each redemption, and what they must keep
 - [thousand-machines](thousand-machines.md): The run with 1,000 client machines
+- [machine-for-each-member](machine-for-each-member.md): Both request paths on 36 machines, and the rehearsals of the large run
 - [fault-measurements](fault-measurements.md): Waits under faults with the first release's timeouts
 - [interface-latency](interface-latency.md): The latency of each client interface
 

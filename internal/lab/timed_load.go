@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -87,6 +89,10 @@ func OfferTimedLoad(ctx context.Context, directory string, total *Load, share Lo
 	if err != nil {
 		return nil, err
 	}
+	// A member that is stopping may sign a block and never store it in its log.
+	stopTime := certificate.TimestampOf(timeline.End.Add(stopDelay - maxClockOffset))
+	c.report.Expect(runValidity, !slices.ContainsFunc(records, func(r *record.Record) bool { return r.IsCertified() && r.Completed > stopTime }),
+		"the clients were still getting certificates when the members stopped: this machine is overloaded")
 	summary := buildSummary(records, c.origin, c.getDuration(), c.Faults, nil)
 	summary.Phases = total.summarizePhases(records, c.origin, phaseMeasurements{})
 	summary.Capacity, summary.LoadCPUSeconds, summary.Violations = capacity, roundHundredths(c.cpuSeconds), c.report.ListViolations()

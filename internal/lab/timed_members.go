@@ -158,7 +158,7 @@ func measureMembers(ctx context.Context, members *harness.Members, load *Load, t
 			}
 			members.SetProfiling(true)
 			defer members.SetProfiling(false)
-			return wait.Sleep(ctx, load.getDuration())
+			return wait.Sleep(ctx, time.Until(timeline.Start.Add(load.getDuration())))
 		})
 	}
 	return result, group.Wait()

@@ -18,8 +18,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// northIndex is the machine of the only member at north, in a council of four.
-const northIndex = 1
+// eastIndex is the machine of the only member at east, in a council of four.
+const eastIndex = 2
 
 // runWithOutage runs series, and ends it for the time of its power loss as that would: without an output.
 func runWithOutage(ctx context.Context, series *Series, report func(*Part) error) error {
@@ -71,11 +71,12 @@ func TestIncidentResumesAMachineCatchesUpAndAudits(t *testing.T) {
 		for index, role := range roles {
 			series := &Series{
 				Scenarios: []Scenario{incident}, Settings: settings, ArchivePath: archivePath, Start: start, SetupTime: setupTime, RecoveryTime: 2 * setupTime, TurnCount: 1,
-				MachineIndex: index, MachineCount: machineCount, Role: role, DataDirectory: dataDirectories[index], OutputDirectory: outputDirectory, KeepsData: true, Logger: logger,
+				MachineIndex: index, MachineCount: machineCount, Role: role, DataDirectory: dataDirectories[index], OutputDirectory: outputDirectory, KeepsData: true,
+				IsProfiling: index == eastIndex, Logger: logger,
 			}
 			report := func(part *Part) error { parts[index] = part; return nil }
 			machines.Go(func() error {
-				if index == northIndex {
+				if index == eastIndex {
 					return runWithOutage(t.Context(), series, report)
 				}
 				return series.Run(t.Context(), report)
@@ -86,13 +87,13 @@ func TestIncidentResumesAMachineCatchesUpAndAudits(t *testing.T) {
 	output := require.Value(FindOutputs([]string{outputDirectory}))[0]
 	result := require.Value(output.Merge(t.Context(), membership, dataDirectories[3]))
 	require.Equal(t, "the failures", strings.Join(result.ListFailures(), "; "), "")
-	for _, id := range []int{northIndex, 3} {
+	for _, id := range []int{eastIndex, 3} {
 		if !slices.ContainsFunc(result.Restarts, func(restart *harness.Restart) bool { return restart.ID == id && restart.CompleteSeconds > 0 }) {
 			t.Errorf("member %d has no restart with the whole log", id)
 		}
 	}
-	if first := result.Phases[0]; len(first.Machines[northIndex].Members) != 1 || first.Machines[3].MemberCores != 0 {
-		t.Errorf("the first phase has the machines %+v, expected the figures from before the restart at north, and member 3 absent", first.Machines)
+	if first := result.Phases[0]; len(first.Machines[eastIndex].Members) != 1 || first.Machines[3].MemberCores != 0 {
+		t.Errorf("the first phase has the machines %+v, expected the figures from before the restart at east, and member 3 absent", first.Machines)
 	}
 	if result.CheckedEntryCount < requestCount+uint64(result.CertifiedCount) || result.QuorumSide.Calls["redeem"].CertifiedCount == 0 {
 		t.Errorf("the log has %d entries for the calls %+v", result.CheckedEntryCount, result.QuorumSide.Calls)
@@ -105,7 +106,7 @@ func TestIncidentResumesAMachineCatchesUpAndAudits(t *testing.T) {
 
 	auditPart := output.parts[machineCount-1]
 	auditPart.Audit[0].Error, auditPart.Audit[0].Root[0] = "", ^auditPart.Audit[0].Root[0]
-	output.parts[northIndex].Members.IsResumed = false
+	output.parts[eastIndex].Members.IsResumed = false
 	violations := strings.Join(require.Value(output.Merge(t.Context(), membership, dataDirectories[3])).Violations, "; ")
 	if !strings.Contains(violations, "verified a root") || !strings.Contains(violations, "did not lose its power") {
 		t.Errorf("a false root of an auditor and a missing power loss gave the violations %q", violations)
