@@ -219,14 +219,14 @@ func (e *experiment) checkResults(ctx context.Context) (*Summary, error) {
 	check.Outages(records, e.council.Membership(), started, &e.report)
 
 	summary := buildSummary(records, e.origin, e.getDuration(), e.Faults, e.injections)
-	ledger, err := checkLogs(ctx, e.options.Directory, e.ids, records, summary, &e.report)
+	ledger, err := checkLogs(ctx, StoredLogs{Directory: e.options.Directory, IDs: e.ids}, records, summary, &e.report)
 	if err != nil {
 		return nil, err
 	}
 	totals := e.members.GetTotals()
 	ledger.CheckConvictions(totals.Equivocators, e.haltReason == "", &e.report)
 	summary.MemberCount, summary.HaltReason, summary.LoadCPUSeconds = len(e.ids), e.haltReason, roundHundredths(e.cpuSeconds)
-	summary.Capacity, summary.MemberStages = e.capacity, summarizeStages(e.options.Directory)
+	summary.Capacity, summary.MemberStages = e.capacity, summarizeStages(readStageSamples(e.options.Directory))
 	e.addPhases(summary, records)
 	summary.ViewChangeCount = Count(totals.ViewChangeCount - e.before.ViewChangeCount)
 	summary.MemberCPUSeconds = roundHundredths(e.after.CPUSeconds - e.before.CPUSeconds)

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -60,7 +62,7 @@ func (s *LoadShare) applyTo(total Load) Load {
 	return part
 }
 
-// OfferTimedLoad offers share of total to members that RunTimedMembers runs with the same timeline, and checks
+// OfferTimedLoad offers share of total to members that TimedMembers runs with the same timeline, and checks
 // the responses. The summary covers only this machine's clients.
 func OfferTimedLoad(ctx context.Context, directory string, total *Load, share LoadShare, timeline Timeline) (*Summary, error) {
 	c, err := newClientSide(share.applyTo(*total), directory)
@@ -87,6 +89,10 @@ func OfferTimedLoad(ctx context.Context, directory string, total *Load, share Lo
 	if err != nil {
 		return nil, err
 	}
+	// A member that is stopping may sign a block and never store it in its log.
+	stopTime := certificate.TimestampOf(timeline.End.Add(stopDelay - maxClockOffset))
+	c.report.Expect(runValidity, !slices.ContainsFunc(records, func(r *record.Record) bool { return r.IsCertified() && r.Completed > stopTime }),
+		"the clients were still getting certificates when the members stopped: this machine is overloaded")
 	summary := buildSummary(records, c.origin, c.getDuration(), c.Faults, nil)
 	summary.Phases = total.summarizePhases(records, c.origin, phaseMeasurements{})
 	summary.Capacity, summary.LoadCPUSeconds, summary.Violations = capacity, roundHundredths(c.cpuSeconds), c.report.ListViolations()
@@ -100,7 +106,7 @@ func (c *clientSide) prepareTimedLoad(ctx context.Context, sites []string) (capa
 	defer cancel()
 	newDialer := func(string) dialFunc { return nil }
 	// The emulated network tells a member the site of each client. It adds framing, so only these runs use it.
-	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.WithClients }) {
+	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.WithClients && !fault.IsExternal() }) {
 		network, err := wan.Create(filepath.Join(c.directory, "client-network"), new(wan.Profile))
 		if err != nil {
 			return 0, err

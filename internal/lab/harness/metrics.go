@@ -10,17 +10,21 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
+	// MetricsFile is the name of the file that SaveMetrics writes.
+	MetricsFile = "metrics.txt"
+
 	scrapeTimeout  = 5 * time.Second
 	scrapeInterval = 200 * time.Millisecond
 )
 
-// SaveMetrics writes each running member's metrics to metrics.txt in its
+// SaveMetrics writes each running member's metrics to MetricsFile in its
 // directory. They are only for diagnosis, so it skips a member that does not answer.
 func (m *Members) SaveMetrics(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
@@ -28,7 +32,7 @@ func (m *Members) SaveMetrics(ctx context.Context) {
 	for _, id := range m.processes.ListRunning() {
 		directory := provision.GetMemberPath(m.options.Directory, id)
 		if metrics, err := fetchMetrics(ctx, directory); err == nil {
-			_ = os.WriteFile(filepath.Join(directory, "metrics.txt"), metrics, 0o600)
+			_ = os.WriteFile(filepath.Join(directory, MetricsFile), metrics, 0o600)
 		}
 	}
 }
@@ -36,17 +40,18 @@ func (m *Members) SaveMetrics(ctx context.Context) {
 // WaitUntilBackfilled waits until every member reports that its log has no missing range.
 func (m *Members) WaitUntilBackfilled(ctx context.Context) error {
 	for _, id := range m.options.IDs {
-		for {
-			metrics, err := fetchMetrics(ctx, provision.GetMemberPath(m.options.Directory, id))
-			if err == nil && bytes.Contains(metrics, []byte("\nbulwark_log_missing_ranges 0\n")) {
-				break
-			}
+		for !m.isBackfilled(ctx, id) {
 			if err := wait.Sleep(ctx, scrapeInterval); err != nil {
 				return fmt.Errorf("member %d has not finished its backfill: %w", id, err)
 			}
 		}
 	}
 	return nil
+}
+
+func (m *Members) isBackfilled(ctx context.Context, id certificate.MemberID) bool {
+	metrics, err := fetchMetrics(ctx, provision.GetMemberPath(m.options.Directory, id))
+	return err == nil && bytes.Contains(metrics, []byte("\nbulwark_log_missing_ranges 0\n"))
 }
 
 func fetchMetrics(ctx context.Context, directory string) ([]byte, error) {
