@@ -21,6 +21,7 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 		if answer.entry != nil {
 			answer.value, answer.err = c.verifyAnswer(call, answer)
 			if errors.Is(answer.err, ErrConflict) {
+				c.recordConflict(call)
 				return nil, answer.err
 			}
 			// A proof from just before a membership change is not a fault.
@@ -35,6 +36,12 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 	return nil, nil
 }
 
+func (c *Client) recordConflict(call *call) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.router.RecordService(&call.route, time.Now())
+}
+
 // recordAnswer returns the answer's value if that proves itself, or else the
 // values or the refusal once enough members make the same claim.
 func (c *Client) recordAnswer(call *call, answer answer) (values []any, err error) {
@@ -46,8 +53,6 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 		if refusal, isLasting := findLastingRefusal(answer.err); isLasting {
 			verified.Claim, err = makeRefusalClaim(call, refusal.Reason), refusal
 		}
-	} else if answer.header != nil {
-		verified.Header = &answer.header.Header
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

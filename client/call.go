@@ -15,8 +15,6 @@ type call struct {
 	route failover.Call
 	// wakeup signals that answers is not empty, or that the window has admitted the call.
 	wakeup wait.Signal
-	// streamChanged is nil unless the call waits for a member that it can ask.
-	streamChanged <-chan struct{}
 
 	// A submission has request and encoded. A read has startRead, which must not block.
 	request   *certificate.Request
@@ -25,6 +23,7 @@ type call struct {
 
 	// unrefusedCount is the number of copies of a submission that were written to a stream and not refused.
 	unrefusedCount int
+	stages         stageTimes
 	answers        []answer
 	hint           error
 }
@@ -62,53 +61,29 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 	if ctx.Err() != nil {
 		return nil, c.newUnknownOutcome(call, context.Cause(ctx))
 	}
-	timer := time.NewTimer(c.startCall(call))
-	defer timer.Stop()
+	if deadline, ok := ctx.Deadline(); ok {
+		call.route.SetDeadline(deadline)
+	}
+	c.startCall(call)
 	for {
-		isTimeout := false
 		select {
 		case <-call.wakeup:
 			if values, err := c.handleAnswers(call); values != nil || err != nil {
-				if err != nil {
-					c.recordFailure(call)
-				}
 				return values, err
 			}
-		case <-call.streamChanged:
-		case <-timer.C:
-			isTimeout = true
 		case <-ctx.Done():
 			return nil, c.newUnknownOutcome(call, context.Cause(ctx))
 		case <-c.lifetime.Done():
 			return nil, c.newUnknownOutcome(call, errClosed)
 		}
-		c.mutex.Lock()
-		timer.Reset(c.router.AdvanceCall(&call.route, isTimeout, time.Now()))
-		c.watchStreams(call)
-		c.mutex.Unlock()
 	}
 }
 
-// startCall sends the first attempts, and returns the time until the next round.
-func (c *Client) startCall(call *call) time.Duration {
+func (c *Client) startCall(call *call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delay := c.router.StartCall(&call.route, time.Now())
-	c.watchStreams(call)
-	return delay
-}
-
-func (c *Client) watchStreams(call *call) {
-	call.streamChanged = nil
-	if call.route.NeedsMember() {
-		call.streamChanged = c.streamChanged
-	}
-}
-
-func (c *Client) recordFailure(call *call) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.router.RecordFailure(&call.route, time.Now())
+	call.stages.routedAt = time.Now()
+	c.router.StartCall(&call.route, call.stages.routedAt)
 }
 
 func (c *Client) newUnknownOutcome(call *call, cause error) error {

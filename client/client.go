@@ -86,6 +86,8 @@ type Options struct {
 	MaxPinAge time.Duration
 	// Logger gets a warning for each forged membership change. It defaults to slog.Default.
 	Logger *slog.Logger
+	// SlowRequestLogger, if set, gets one line a second for the submissions that take over 500 ms, with the time in each stage.
+	SlowRequestLogger *slog.Logger
 	// OnCall, if set, gets the procedure of each unary call and each confirmation query to a member, for metrics.
 	// Submissions are not among them. It is called concurrently, and must not block.
 	OnCall func(procedure string)
@@ -125,7 +127,8 @@ type Client struct {
 	warmed          chan struct{}
 	lastStreamError error
 
-	window window
+	window  window
+	slowLog slowLog
 }
 
 // New returns a client that trusts council. It connects on first use.
@@ -151,7 +154,7 @@ func New(council *certificate.Council, options Options) *Client {
 		warmed:         make(chan struct{}),
 	}
 	c.router = failover.New(failover.Config{
-		Site: options.Site, Members: options.Members, Driver: routerDriver{c}, Window: &c.window,
+		Site: options.Site, Members: options.Members, Driver: &routerDriver{Client: c}, Window: &c.window,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

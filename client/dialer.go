@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type dialer struct {
 	early atomic.Pointer[chan dialResult]
 	// isResolving is set while a dial waits for the lookup of the host name.
 	isResolving atomic.Bool
+	// connections has the open *ownedConn as its keys.
+	connections sync.Map
 }
 
 type dialResult struct {
@@ -66,7 +69,9 @@ func (d *dialer) dialOnce() dialResult {
 	if err != nil {
 		return dialResult{err: err}
 	}
-	return dialResult{conn: &ownedConn{conn, context.AfterFunc(d.lifetime, func() { conn.Close() })}, roundTrip: time.Since(*dialedAt.Load())}
+	owned := &ownedConn{Conn: conn, dialer: d, unregister: context.AfterFunc(d.lifetime, func() { conn.Close() }), openedAt: time.Now()}
+	d.connections.Store(owned, nil)
+	return dialResult{conn: owned, roundTrip: time.Since(*dialedAt.Load())}
 }
 
 // dialEarly starts a TCP handshake for the next takeConnection. It must be called at most once.
@@ -96,13 +101,42 @@ func (d *dialer) takeConnection() dialResult {
 	return d.openConnection()
 }
 
+// closeIfSilent closes the connections unless one has opened or received a byte within duration. On a slow link, the answer to a probe waits behind other data.
+func (d *dialer) closeIfSilent(duration time.Duration) bool {
+	var silent []*ownedConn
+	for key := range d.connections.Range {
+		conn, _ := key.(*ownedConn)
+		if time.Since(conn.openedAt)-time.Duration(conn.lastReadAge.Load()) < duration {
+			return false
+		}
+		silent = append(silent, conn)
+	}
+	for _, conn := range silent {
+		_ = conn.Close() // its calls fail, and dial again
+	}
+	return len(silent) > 0
+}
+
 // ownedConn is a connection that closes with its endpoint.
 type ownedConn struct {
 	net.Conn
+	dialer     *dialer
 	unregister func() bool
+	openedAt   time.Time
+	// lastReadAge is the time.Duration from openedAt to the last byte that has arrived.
+	lastReadAge atomic.Int64
+}
+
+func (c *ownedConn) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	if length > 0 {
+		c.lastReadAge.Store(int64(time.Since(c.openedAt)))
+	}
+	return length, err
 }
 
 func (c *ownedConn) Close() error {
 	c.unregister()
+	c.dialer.connections.Delete(c)
 	return c.Conn.Close()
 }

@@ -36,8 +36,7 @@ type endpoint struct {
 	close func()
 
 	// route is nil for an endpoint that the router does not use.
-	route         *failover.Endpoint
-	livenessTimer *time.Timer
+	route *failover.Endpoint
 }
 
 func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *endpoint {

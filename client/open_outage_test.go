@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -47,9 +46,6 @@ func TestClientReplacesSilentConnectionsAfterAnOutage(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), bound)
 		defer cancel()
 		_, err := c.Submit(ctx, engineer, apitest.NewOpening(20))
-		if err != nil && ctx.Err() != nil {
-			err = fmt.Errorf("no answer within %s: %w", bound, err)
-		}
-		require.ExpectFailure(t, "no answer within", err)
+		require.NoError(t, err)
 	})
 }

@@ -54,9 +54,9 @@ func TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood(t *testing.T) {
 	require.NoError(t, checkWaitsBesideFlood(t, apitest.Fault{ShedPrincipal: reviewer.Principal()}, 130*time.Millisecond))
 }
 
-// A busy member reports no spare capacity. Nine of ten clients exceed the bound, so the longest wait of all always does.
+// Colluding principals can make every member busy.
 func TestWithheldCallsMeetBoundBesideSlowLeaderOfBusyCouncil(t *testing.T) {
-	require.ExpectFailure(t, "the longest wait is", checkWaitsBesideFlood(t, apitest.Fault{ShedPrincipal: reviewer.Principal(), IsBusy: true}, 250*time.Millisecond))
+	require.NoError(t, checkWaitsBesideFlood(t, apitest.Fault{ShedPrincipal: reviewer.Principal(), IsBusy: true}, 250*time.Millisecond))
 }
 
 // checkWaitsBesideFlood gives the only honest member of the pool honestFault. The leader is slow first, which empties the budgets.

@@ -7,16 +7,8 @@ import (
 	"time"
 )
 
-func (e *endpoint) ScheduleLivenessCheck(delay time.Duration) {
-	if e.livenessTimer != nil {
-		e.livenessTimer.Reset(delay)
-		return
-	}
-	e.livenessTimer = time.AfterFunc(delay, func() {
-		e.client.mutex.Lock()
-		defer e.client.mutex.Unlock()
-		e.client.router.CheckLiveness(e.route, time.Now())
-	})
+func (e *endpoint) CloseIfSilent(duration time.Duration) bool {
+	return e.dialer.closeIfSilent(duration)
 }
 
 func (e *endpoint) SendPing() {

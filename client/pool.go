@@ -9,20 +9,35 @@ import (
 )
 
 // routerDriver is the failover.Driver of a Client, whose own methods are public. The router calls it under the mutex.
-type routerDriver struct{ *Client }
+type routerDriver struct {
+	*Client
+	tickTimer *time.Timer
+}
 
-func (d routerDriver) NewConnection(route *failover.Endpoint, member certificate.Member) failover.Connection {
+func (d *routerDriver) NewConnection(route *failover.Endpoint, member certificate.Member) failover.Connection {
 	return d.newRoutedEndpoint(route, member)
 }
 
-func (d routerDriver) AnnounceStream() {
+func (d *routerDriver) AnnounceStream() {
 	close(d.streamChanged)
 	d.streamChanged = make(chan struct{})
 }
 
-func (d routerDriver) ReleaseHandshakes() { close(d.warmed) }
+func (d *routerDriver) ReleaseHandshakes() { close(d.warmed) }
 
-func (routerDriver) MeasureElapsedTime(now time.Time) time.Duration { return time.Since(now) }
+func (d *routerDriver) ScheduleTick(delay time.Duration) {
+	if d.tickTimer != nil {
+		d.tickTimer.Reset(delay)
+		return
+	}
+	d.tickTimer = time.AfterFunc(delay, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.router.Tick(time.Now())
+	})
+}
+
+func (d *routerDriver) CancelTick() { d.tickTimer.Stop() }
 
 func isClosed(signal <-chan struct{}) bool {
 	select {
@@ -43,7 +58,7 @@ func (c *Client) prepareAgreement() {
 // recordConnection takes a TCP handshake, and returns when the TLS handshake may start.
 func (c *Client) recordConnection(ctx context.Context, site string, roundTrip time.Duration) {
 	c.mutex.Lock()
-	handshakeAt := c.router.RecordConnection(site, roundTrip)
+	handshakeAt := c.router.RecordConnection(site, roundTrip, time.Now())
 	c.mutex.Unlock()
 	// Under testing/synctest, concurrent receives from expired timers can crash the race detector.
 	if !time.Now().Before(handshakeAt) {

@@ -96,7 +96,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 func (c *Client) markReady(s *stream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.router.MarkReady(s.route)
+	c.router.MarkReady(s.route, time.Now())
 }
 
 // runSender sends what is queued, at once unless the stream is busy.
@@ -108,9 +108,9 @@ func (c *Client) runSender(ctx context.Context, s *stream, rpc *submitStream) {
 		case <-ctx.Done():
 			return
 		}
-		batch, queriesCapacity, pause := c.takeBatch(s)
+		batch, queriesLoad, pause := c.takeBatch(s)
 		// The receiver reports the cause of a failed send.
-		if (len(batch) > 0 || queriesCapacity) && rpc.Send(&bulwarkv1.SubmitStreamRequest{Submissions: batch, QueriesCapacity: queriesCapacity}) != nil {
+		if (len(batch) > 0 || queriesLoad) && rpc.Send(&bulwarkv1.SubmitStreamRequest{Submissions: batch, QueriesLoad: queriesLoad}) != nil {
 			return
 		}
 		time.Sleep(pause)
@@ -118,15 +118,18 @@ func (c *Client) runSender(ctx context.Context, s *stream, rpc *submitStream) {
 }
 
 // takeBatch returns the next message's fields, and the pause to make after it.
-func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, queriesCapacity bool, pause time.Duration) {
+func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, queriesLoad bool, pause time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	queriesCapacity, pause = c.router.TakeBatch(s.route, func(route *failover.Call) {
-		call := getCall(route)
-		batch = append(batch, &bulwarkv1.Submission{Tag: route.GetTag(), Request: call.encoded})
+	now := time.Now()
+	queriesLoad, pause = c.router.TakeBatch(s.route, func(a *failover.Attempt) {
+		call := getCall(a.GetCall())
+		batch = append(batch, &bulwarkv1.Submission{Tag: call.route.GetTag(), Request: call.encoded})
 		call.unrefusedCount++
-	}, time.Now())
-	return batch, queriesCapacity, pause
+		call.stages.sentAt, call.stages.answeredAt = now, time.Time{}
+		call.stages.submissionCount++
+	}, now)
+	return batch, queriesLoad, pause
 }
 
 // deliverAnswers passes each answer to its call, which verifies it.
@@ -137,10 +140,12 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	c.router.ReceiveMessage(s.route, message.GetHasSpareCapacity(), now)
+	c.router.ReceiveMessage(s.route, message.GetLoadReport(), now)
 	for _, entry := range message.GetEntries() {
 		if a := c.router.ReceiveAnswer(s.route, entry.GetTag(), now); a != nil {
-			getCall(a.GetCall()).deliver(answer{attempt: a, stream: s, header: header, entry: entry})
+			call := getCall(a.GetCall())
+			call.stages.answeredAt = now
+			call.deliver(answer{attempt: a, stream: s, header: header, entry: entry})
 		}
 	}
 	for _, refusal := range message.GetRefusals() {
@@ -149,6 +154,7 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 			continue
 		}
 		call := getCall(a.GetCall())
+		call.stages.refusalCount++
 		if refusal.GetRefusal().GetReason() != bulwarkv1.Reason_REASON_TIMEOUT {
 			call.unrefusedCount--
 		}

@@ -44,7 +44,7 @@ func (c *Client) SubmitNew(ctx context.Context, request *certificate.Request) (*
 	return c.runSubmission(ctx, request, time.Now())
 }
 
-// runSubmission counts the rounds of hedges from startedAt.
+// runSubmission counts the age of the call from startedAt.
 func (c *Client) runSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (*Result, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
@@ -59,13 +59,14 @@ func (c *Client) runSubmission(ctx context.Context, request *certificate.Request
 	return result, err
 }
 
-func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (*Result, error) {
+func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (result *Result, err error) {
 	call := &call{wakeup: wait.NewSignal(), request: request, encoded: request.Encode()}
 	call.route = failover.NewSubmission(call, request.Principal, c.lastTag.Add(1), len(call.encoded), startedAt)
-	if !request.Urgent {
-		if err := c.window.acquireSlot(ctx, call); err != nil {
-			return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
-		}
+	defer func() { c.logSlowRequest(call, startedAt, err) }()
+	if request.Urgent {
+		call.route.MarkUrgent()
+	} else if err := c.window.acquireSlot(ctx, call); err != nil {
+		return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
 	}
 	defer c.finishCall(call)
 	values, err := c.runCall(ctx, call)
@@ -73,7 +74,7 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 		values, err = c.confirmRefusal(ctx, call, refusal)
 	}
 	value, err := takeFirst(values, err)
-	result, _ := value.(*Result)
+	result, _ = value.(*Result)
 	return result, err
 }
 

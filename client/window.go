@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/failover"
@@ -15,24 +14,18 @@ type window struct {
 	// for that ahead of the goroutines that send and receive.
 	mutex sync.Mutex
 	slots failover.Window
-	// activeCount is that of slots, which the router reads several times for each call.
-	activeCount atomic.Int64
 }
-
-func (w *window) CountActive() int { return int(w.activeCount.Load()) }
 
 func (w *window) Release(route *failover.Call, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.slots.Release(route, now)
-	w.activeCount.Store(int64(w.slots.CountActive()))
 }
 
 // acquireSlot waits until the window admits call. After an error the call holds no slot.
 func (w *window) acquireSlot(ctx context.Context, call *call) error {
 	w.mutex.Lock()
 	hasSlot := w.slots.Acquire(&call.route)
-	w.activeCount.Store(int64(w.slots.CountActive()))
 	w.mutex.Unlock()
 	if hasSlot {
 		return nil

@@ -33,9 +33,6 @@ const (
 type Call struct {
 	// copyCount counts its waiters with isCopy.
 	copyCount int
-	// principal is that of the last submission that has waited.
-	principal  string
-	congestion congestion
 }
 
 // Ticket is the driver's record of one submission or read.
@@ -43,7 +40,6 @@ type Ticket interface {
 	GetCall() *Call
 	// IsAbandoned reports that the call has ended.
 	IsAbandoned() bool
-	GetPrincipal() string
 	GetReceiveTime() time.Time
 }
 
@@ -66,19 +62,19 @@ func (w Waiter[T]) isOpenSubmission() bool { return !w.IsWatcher && !w.Ticket.Is
 
 func (w Waiter[T]) isRemovable() bool { return !w.isOriginal && w.Ticket.IsAbandoned() }
 
-// Table holds the waiters, and what their waits say about the member's load. It is not safe for concurrent use.
+// Table holds the waiters, and the times of the last commit and refusal. It is not safe for concurrent use.
 type Table[T Ticket] struct {
 	byKey map[certificate.RequestKey][]Waiter[T]
 	// copyCount counts the waiters with isCopy.
 	copyCount int
 	// shedUntil is indexed by principal.
 	shedUntil map[string]time.Time
-	load
+	loadHistory
 }
 
 // NewTable returns an empty table.
 func NewTable[T Ticket]() *Table[T] {
-	return &Table[T]{byKey: map[certificate.RequestKey][]Waiter[T]{}, shedUntil: map[string]time.Time{}, load: load{congestions: map[string]congestion{}}}
+	return &Table[T]{byKey: map[certificate.RequestKey][]Waiter[T]{}, shedUntil: map[string]time.Time{}}
 }
 
 // Add registers w for the request with key, unless it is a copy over the limits.
@@ -96,7 +92,7 @@ func (t *Table[T]) Add(key certificate.RequestKey, w Waiter[T]) bool {
 		t.copyCount++
 		call.copyCount++
 	}
-	t.byKey[key], call.principal = append(waiters, w), w.Ticket.GetPrincipal()
+	t.byKey[key] = append(waiters, w)
 	return true
 }
 
@@ -128,35 +124,21 @@ func (t *Table[T]) remove(key certificate.RequestKey, finish func(Waiter[T]) boo
 
 // Resolve records a commit, and passes each waiter for one of its entries to answer.
 func (t *Table[T]) Resolve(ordered []state.Ordered, now time.Time, answer func(w Waiter[T], index uint64)) {
-	t.recordCommit(now)
+	t.committedAt = now
 	for i := 0; i < len(ordered) && len(t.byKey) > 0; i++ {
 		t.remove(ordered[i].Key, func(w Waiter[T]) bool {
-			if t.recordWait(w, now) {
-				t.lateCommitAt = now
-			}
 			answer(w, ordered[i].Index)
 			return true
 		})
 	}
 }
 
-// recordWait reports whether w is a late submission.
-func (t *Table[T]) recordWait(w Waiter[T], now time.Time) (isLate bool) {
-	isLate = w.isSubmission() && now.Sub(w.Ticket.GetReceiveTime()) >= congestedLatency
-	if isLate {
-		w.Ticket.GetCall().congestion.lateAt = now
-		t.markPrincipalLate(w.Ticket.GetPrincipal(), now)
-	}
-	return isLate
-}
-
 // Refuse takes the replica's refusal of input with err, and passes the ticket of each of its submissions to answer.
 func (t *Table[T]) Refuse(input *state.Input, err error, now time.Time, answer func(T)) {
-	if errors.Is(err, mempool.ErrOverloaded) {
-		t.markPrincipalShed(input.Principal(), now)
-	}
 	if errors.Is(err, mempool.ErrBacklog) {
 		t.shedUntil[input.Principal()] = now.Add(shedTime)
+	} else if errors.Is(err, mempool.ErrOverloaded) {
+		t.refusedAt = now
 	}
 	t.remove(input.Key(), func(w Waiter[T]) bool {
 		w.Payment.refund(now)
@@ -184,9 +166,6 @@ func (t *Table[T]) Expire(now time.Time) (expired []T) {
 		isDue := slices.ContainsFunc(waiters, func(w Waiter[T]) bool {
 			return w.isRemovable() || now.Sub(w.Ticket.GetReceiveTime()) > WaitTimeout
 		})
-		for _, w := range waiters {
-			t.recordWait(w, now)
-		}
 		if isDue {
 			dueKeys = append(dueKeys, dueKey{key, waiters[0].Ticket.GetReceiveTime()})
 		}
@@ -204,6 +183,5 @@ func (t *Table[T]) Expire(now time.Time) (expired []T) {
 		})
 	}
 	maps.DeleteFunc(t.shedUntil, func(_ string, until time.Time) bool { return now.After(until) })
-	t.forgetCongestions(now)
 	return expired
 }

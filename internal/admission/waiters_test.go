@@ -19,13 +19,11 @@ type testCall struct {
 
 type testTicket struct {
 	call       *testCall
-	principal  string
 	receivedAt time.Time
 }
 
 func (t testTicket) GetCall() *Call            { return &t.call.Call }
 func (t testTicket) IsAbandoned() bool         { return t.call.isClosed }
-func (t testTicket) GetPrincipal() string      { return t.principal }
 func (t testTicket) GetReceiveTime() time.Time { return t.receivedAt }
 
 type (
@@ -39,7 +37,7 @@ func makeKey(principal string, index int) certificate.RequestKey {
 }
 
 func addSubmission(table *testTable, call *testCall, principal string, index int) bool {
-	return table.Add(makeKey(principal, index), testWaiter{Ticket: testTicket{call, principal, testTime}})
+	return table.Add(makeKey(principal, index), testWaiter{Ticket: testTicket{call, testTime}})
 }
 
 // commitKey returns the number of answers to each call.

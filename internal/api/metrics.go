@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	connections prometheus.Gauge
-	submissions prometheus.Counter
-	refusals    *prometheus.CounterVec
+	connections              prometheus.Gauge
+	submissions, loadReports prometheus.Counter
+	refusals                 *prometheus.CounterVec
 	// Authentication is timed for each batch, and the response for each request.
 	authenticateSeconds, responseSeconds prometheus.Histogram
 	stages                               *stageRecorder
@@ -20,6 +20,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		stages:      newStageRecorder(factory),
 		connections: factory.NewGauge(prometheus.GaugeOpts{Name: "bulwark_api_connections", Help: "Open client connections."}),
 		submissions: factory.NewCounter(prometheus.CounterOpts{Name: "bulwark_api_submissions_total", Help: "Requests submitted, including retries."}),
+		loadReports: factory.NewCounter(prometheus.CounterOpts{Name: "bulwark_api_load_reports_total", Help: "Load reports sent to clients."}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bulwark_api_refusals_total", Help: "Requests and reads that were refused, by reason.",
 		}, []string{"reason"}),

@@ -32,8 +32,6 @@ func (t ticket) GetCall() *admission.Call { return &t.outbox.admitted }
 
 func (t ticket) IsAbandoned() bool { return t.outbox.isClosed.Load() }
 
-func (t ticket) GetPrincipal() string { return t.principal }
-
 func (t ticket) GetReceiveTime() time.Time { return t.receivedAt }
 
 // outcome ends a ticket: with the entry at index unless another field is set.

@@ -47,6 +47,8 @@ type Backend interface {
 	// through Server.Resolve or Server.Refuse.
 	Submit([]*state.Input)
 	Status() replica.Status
+	// GetLoad is called for each load report, and must be cheap and current.
+	GetLoad() admission.Load
 	// GetHealth and ListPublicKeys are only reported by GetStatus.
 	GetHealth() replica.Health
 	ListPublicKeys() []certificate.PublicKey
@@ -85,6 +87,7 @@ type Server struct {
 	authenticator *batchAuthenticator
 	gate          admission.Gate
 	waiters       *waiterTable
+	congestion    *congestionWatcher
 	votes         voteHistory
 	// tokens holds the verified read tokens of active keys, by header value.
 	tokens       *lru.Cache[string, *auth.Token]
@@ -116,6 +119,7 @@ func NewServer(config Config) (*Server, error) {
 		endSearcher:      newEndSearcher(),
 		inactiveKeys:     newInactiveKeyLog(config.Logger, config.Registerer),
 		waiters:          newWaiterTable(),
+		congestion:       newCongestionWatcher(),
 		suspendedLimiter: newDenialLimiter(),
 		tokens:           newCache[*auth.Token](maxCachedTokenCount),
 		remoteBudget:     newFairBudget(remoteRate, 4*turnCost),
@@ -177,6 +181,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	background.Go(func() { s.metrics.stages.runSlowLog(ctx, s.config.Logger) })
 	background.Go(func() { s.votes.runSampler(ctx, s.config.Backend) })
+	background.Go(func() { s.congestion.run(ctx, s.makeLoadReport) })
 	background.Go(func() { s.endSearcher.run(ctx, s.config.Store) })
 	background.Go(func() {
 		s.waiters.runSweeper(ctx)

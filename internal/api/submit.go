@@ -74,8 +74,10 @@ type streamSession struct {
 	box    *outbox
 	// unansweredCount counts the submissions that have not been answered.
 	unansweredCount atomic.Int64
-	// isReportDue has the sender report spare capacity.
-	isReportDue atomic.Bool
+	// isCapacityDue has the sender report spare capacity, and isReportDue the load.
+	isCapacityDue, isReportDue atomic.Bool
+	// congestionEnded is nil unless the last load report showed a stall or an overload.
+	congestionEnded <-chan struct{}
 
 	// sequence is the latest membership that the client knows.
 	sequence uint64
@@ -96,6 +98,7 @@ func (s service) SubmitStream(ctx context.Context, stream *submitStream) error {
 	session := &streamSession{Server: s.Server, stream: stream, box: newOutbox(), sequence: first.GetMembershipSequence()}
 	defer session.box.close()
 	session.response = &bulwarkv1.SubmitStreamResponse{CertifiedHeader: s.encodeRecentHeader()}
+	session.addLoadReport()
 	if err := session.flushResponse(); err != nil {
 		return err
 	}
@@ -120,7 +123,11 @@ func (s *streamSession) runReceiver(ctx context.Context, message *bulwarkv1.Subm
 		if len(submissions) > bulwarkv1.MaxSubmissionCount {
 			return s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "message has %d submissions, the limit is %d", len(submissions), bulwarkv1.MaxSubmissionCount)
 		}
-		if message.GetQueriesCapacity() && s.hasSpareCapacity(s.box) {
+		if message.GetQueriesCapacity() && s.hasSpareCapacity() {
+			s.isCapacityDue.Store(true)
+			s.box.posted.Notify()
+		}
+		if message.GetQueriesLoad() {
 			s.isReportDue.Store(true)
 			s.box.posted.Notify()
 		}
@@ -135,10 +142,6 @@ func (s *streamSession) runReceiver(ctx context.Context, message *bulwarkv1.Subm
 	return ignoreEOF(err)
 }
 
-func (s *Server) hasSpareCapacity(box *outbox) bool {
-	return !s.config.Backend.Status().IsBusy && !s.waiters.isCongested(box)
-}
-
 // runSender answers until the client has closed its side and has every answer.
 func (s *streamSession) runSender(ctx context.Context, received <-chan error) error {
 	ticker := time.NewTicker(callTimeout / 4)
@@ -149,6 +152,10 @@ func (s *streamSession) runSender(ctx context.Context, received <-chan error) er
 			if err := s.sendOutcomes(ctx, s.box.take()); err != nil {
 				return err
 			}
+		case <-s.congestionEnded:
+			s.congestionEnded = nil
+			s.isReportDue.Store(true)
+			s.box.posted.Notify()
 		case err := <-received:
 			if received = nil; err != nil {
 				return err
@@ -183,15 +190,18 @@ func (s *streamSession) sendOutcomes(ctx context.Context, outcomes []outcome) er
 		if proved != nil {
 			s.addEntry(o.tag, proved)
 		} else {
-			if refusal.GetReason() == bulwarkv1.Reason_REASON_OVERLOADED {
-				s.waiters.markStreamShed(s.box)
+			if refusal.GetReason() == bulwarkv1.Reason_REASON_OVERLOADED && s.congestionEnded == nil {
+				s.isReportDue.Store(true)
 			}
 			s.response.Refusals = append(s.response.Refusals, &bulwarkv1.TaggedRefusal{Tag: o.tag, Refusal: refusal})
 			s.size += len(refusal.GetMessage())
 		}
 	}
-	s.response.HasSpareCapacity = s.isReportDue.Swap(false)
-	if s.size == 0 && !s.response.GetHasSpareCapacity() {
+	s.response.HasSpareCapacity = s.isCapacityDue.Swap(false)
+	if s.isReportDue.Swap(false) {
+		s.addLoadReport()
+	}
+	if s.size == 0 && !s.response.GetHasSpareCapacity() && s.response.GetLoadReport() == nil {
 		return nil
 	}
 	return s.flushResponse()

@@ -97,19 +97,6 @@ func (t *waiterTable) refuse(input *state.Input, err error, o outcome) {
 	t.table.Refuse(input, err, time.Now(), func(refused ticket) { refused.post(o) })
 }
 
-// markStreamShed takes a refusal for overload whose principal may be unverified.
-func (t *waiterTable) markStreamShed(box *outbox) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	box.admitted.MarkShed(time.Now())
-}
-
-func (t *waiterTable) isCongested(box *outbox) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.table.IsCongested(&box.admitted, time.Now())
-}
-
 // hasRecentCommit reports whether the member can confirm the absence of an entry.
 func (t *waiterTable) hasRecentCommit() bool {
 	t.mutex.Lock()

@@ -88,6 +88,9 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 		return nil, err
 	}
 	options := client.Options{Site: f.getSite(), Logger: newCommandLogger(command)}
+	if command.Name() == "proxy" { // other commands make few requests, and their user sees the wait
+		options.SlowRequestLogger = options.Logger
+	}
 	if sites := council.Membership().ListSites(); options.Site != "" && !slices.Contains(sites, options.Site) {
 		fmt.Fprintf(command.ErrOrStderr(), "warning: no member is at the site %.80q, so none is preferred; the sites are %q\n", options.Site, sites)
 	}

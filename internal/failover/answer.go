@@ -31,8 +31,6 @@ type Answer struct {
 	Claim Claim
 	// IsShed reports that Err is a refusal for overload.
 	IsShed bool
-	// Header is the verified header of a submission's entry, or nil.
-	Header *certificate.Header
 }
 
 // FinishRead takes the end of Caller.StartRead, even if its call has ended.
@@ -40,55 +38,93 @@ func (r *Router) FinishRead(a *Attempt, hasSucceeded bool, now time.Time) {
 	a.endpoint.reads.remove(a)
 	a.isAnswered = true
 	if hasSucceeded {
-		a.endpoint.readAt = now
-		r.recordCallResponse(a.endpoint, now)
+		a.endpoint.readAt, a.endpoint.waitingSince = now, now
+		r.recordResponse(a.endpoint, now)
 	}
 }
 
 // RecordAnswer reports whether answer ends the call of a: its value proves itself, or enough members have made its claim.
-// The result is then answer.Err, or if that is nil the values of those members.
+// The result is then answer.Err, or if that is nil the values of those members. Otherwise the call goes on.
 func (r *Router) RecordAnswer(a *Attempt, answer Answer, now time.Time) (values []any, isFinal bool) {
 	call := a.call
-	a.isFinished, a.value, a.claim, a.err = true, answer.Value, answer.Claim, answer.Err
-	if a.err != nil {
-		r.endProbe(call, now)
-		if answer.IsShed {
-			// The budget paces the call from here on, so a backlog of such calls blocks no others.
-			call.shedAt, r.budget.shedAt, a.endpoint.shedAt = now, now, now
-			r.window.Release(call, now)
-		}
-		if a.claim == ClaimNothing {
-			return nil, false
-		}
+	a.isFinished, a.err = true, answer.Err
+	switch {
+	case answer.Claim != ClaimNothing:
+		a.claimed = answer
+		values = listAgreedValues(a)
+		isFinal = len(values) >= r.countRequiredMembers(answer.Claim.NeedsQuorum())
+		call.countAgreement()
+		r.recordService(a, now)
+	case answer.Err == nil:
+		values, isFinal = []any{answer.Value}, true
+	default:
+		r.recordFailure(a, answer.IsShed, now)
 	}
-	values = listAgreedValues(a)
-	if a.claim != ClaimNothing && len(values) < r.countRequiredMembers(a.claim.NeedsQuorum()) {
-		if len(values) > call.agreedCount {
-			call.agreedCount, call.agreedClaim = len(values), a.claim
-		}
+	switch {
+	case !isFinal:
+		r.continueCall(call, now)
 		return nil, false
-	}
-	if a.err != nil {
+	case answer.Err != nil:
 		return nil, true
 	}
-	if answer.Header != nil {
-		r.recordLeader(answer.Header)
-	}
-	r.recordSuccess(call, now)
-	r.updateScores(call, now)
+	r.RecordService(call, now)
+	r.updateRanking(call, now)
 	return values, true
 }
 
-// listAgreedValues returns the value of each member that has made the claim of a.
-func listAgreedValues(a *Attempt) (values []any) {
-	if a.claim == ClaimNothing {
-		return []any{a.value}
+// recordFailure takes an error that a retry may change.
+func (r *Router) recordFailure(a *Attempt, isShed bool, now time.Time) {
+	e := a.endpoint
+	r.narrowWindows(a, isShed, now)
+	a.releaseSlot()
+	if isShed {
+		// The members' windows pace the call from here on, so a backlog of such calls blocks no others.
+		a.call.shedAt = now
+		e.recordRefusal(a.call.principal, now)
+		if !e.isOverloaded() {
+			r.suspect(e, now)
+		}
+		r.window.Release(a.call, now)
 	}
+}
+
+// continueCall takes a call whose last answer has not ended it.
+func (r *Router) continueCall(call *Call, now time.Time) {
+	if !call.isActive() {
+		return
+	}
+	r.MarkWarm()
+	r.MaintainPool(now)
+	r.rankMembers(now)
+	r.scheduleTick(r.routeCall(call, now), now)
+	if call.wasShed() {
+		r.markLate(call)
+		r.scheduleTick(now, now)
+	}
+}
+
+// countAgreement finds the largest group of equal claims. A member that is asked again may have changed its claim.
+func (c *Call) countAgreement() {
+	c.agreedCount, c.agreedClaim = 0, ClaimNothing
+	for _, a := range c.attempts {
+		if a.claimed.Claim == ClaimNothing || a.claimed.Claim == c.agreedClaim {
+			continue
+		}
+		if count := len(listAgreedValues(a)); count > c.agreedCount {
+			c.agreedCount, c.agreedClaim = count, a.claimed.Claim
+		}
+	}
+}
+
+// listAgreedValues returns the value of each member that has made the claim of a. A claim
+// counts until its member makes another, since it shows that member's state after the call began.
+func listAgreedValues(a *Attempt) (values []any) {
 	// A member whose key was rotated during the call has two endpoints.
 	var members []certificate.MemberID
-	for _, other := range slices.Concat(a.call.attempts, a.call.earlierAttempts) {
-		if id := other.endpoint.member.ID; other.claim == a.claim && (other.err == nil) == (a.err == nil) && !slices.Contains(members, id) {
-			values, members = append(values, other.value), append(members, id)
+	for _, other := range a.call.attempts {
+		isEqual := other.claimed.Claim == a.claimed.Claim && (other.claimed.Err == nil) == (a.claimed.Err == nil)
+		if id := other.endpoint.member.ID; isEqual && !slices.Contains(members, id) {
+			values, members = append(values, other.claimed.Value), append(members, id)
 		}
 	}
 	return values

@@ -1,122 +1,213 @@
 package failover
 
 import (
-	"container/list"
-	"math"
+	"slices"
 	"time"
 )
 
-// maxScanLength is the number of waiting principals above which they are scanned for an eligible call only every sweepInterval.
-const maxScanLength = 64
+const (
+	// timelyLatency is above the p99 of the worst site on a national network.
+	timelyLatency = 100 * time.Millisecond
+	// A call gets its first copy after minCopyAge at the earliest, and goes to the rest of the pool from wholePoolAge.
+	minCopyAge   = timelyLatency * 3 / 4
+	wholePoolAge = 2 * timelyLatency
+	// firstCopyCandidateCount members are queried for a call's first copy.
+	firstCopyCandidateCount = 2
+	// unreportedCopyInterval separates the first copies that go without a report, which saves a client with rare calls a round trip.
+	unreportedCopyInterval = 3 * time.Second
+	// urgentCopyAge is the age at which an urgent request goes to the pool in an overload.
+	urgentCopyAge = 500 * time.Millisecond
+	// refusalPause is the time after a refusal for overload in which a member gets no retry of that principal.
+	refusalPause = 2 * timelyLatency
+)
 
-// drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
-// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry pays for its growth factor instead.
-// So retries double with each round trip, and yield to new calls once they queue at the council.
-func (r *Router) drainBacklog(succeeded *Call, lateness float64, now time.Time) {
-	b := &r.budget
-	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
-	isEligible := func(next *Call, _ int) bool {
-		// An honest member keeps no call while a newer one is timely, nor for maxRetryDelay while newer ones succeed.
-		lead := succeeded.startedAt.Sub(next.lastSentAt)
-		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lead > maxRetryDelay || lead > 0 && lateness < 1)
-	}
-	credit, sendCopy := 1/max(lateness, 1), func() bool { return r.sendRateLimitedCopy(isEligible, false, now) }
-	if succeeded.isSubmission() && succeeded.wasShed() {
-		newest := succeeded.attempts[len(succeeded.attempts)-1]
-		credit = computeGrowthFactor(now.Sub(newest.sentAt)-r.getRoundTrip(newest.endpoint.member.Site), b.minLatency.getMinimum())
-		// The council serves retries, so maxCopyRate does not apply, and the calls that are nearest to their timeout go first.
-		sendCopy = func() bool { return r.sendWaitingCopy(isEligible, findOldestShedCall, false, now) }
-	}
-	for b.drainCredit += credit; b.drainCredit >= 1 && sendCopy(); {
-		b.drainCredit--
-	}
-	b.drainCredit = math.Mod(b.drainCredit, 1)
+// candidate is a member as a target for the late submissions of one principal.
+type candidate struct {
+	endpoint *Endpoint
+	// refusedAt is the time of its last refusal of the principal for overload, or zero.
+	refusedAt time.Time
 }
 
-// RecordFailure takes a call that ends with a conflict or an agreed refusal. The
-// council has served such a retry, so it pays for waiting copies as a successful one does.
-func (r *Router) RecordFailure(call *Call, now time.Time) {
-	if call.isSubmission() && call.wasShed() {
-		r.budget.waiting.remove(call)
-		r.drainBacklog(call, 1, now)
-	}
+// copier sends the late submissions of one principal to the members whose reports show them to be overdue.
+// A faulty member's report brings copies only to itself, and withholds none from the honest member of the pool.
+type copier struct {
+	router *Router
+	now    time.Time
+	// candidates starts with the best member.
+	candidates []candidate
+	dueAt      time.Time
+	hasCopied  bool
 }
 
-// findOldestShedCall returns the call with the earliest refusal in one principal's waiting calls, or the first call if that was not shed.
-func findOldestShedCall(calls *list.List) *Call {
-	if first := getFirstCall(calls); !first.wasShed() {
-		return first
+func (r *Router) newCopier(principal string, now time.Time) copier {
+	c := copier{router: r, now: now, candidates: r.candidateBuffer[:0]}
+	if principal == "" {
+		return c
 	}
-	element := calls.Back()
-	for !getCall(element).wasShed() {
-		element = element.Prev()
+	for _, e := range r.ranking {
+		if e.IsReady() && !e.isFrozen {
+			c.candidates = append(c.candidates, candidate{e, e.refusedAt[principal]})
+		}
 	}
-	return getCall(element)
+	r.candidateBuffer = c.candidates
+	return c
 }
 
-// sendHedges sends as many of the waiting copies as the tokens allow.
-func (r *Router) sendHedges(now time.Time) {
-	b := &r.budget
-	if r.probe.getCouncilDelay(now) > 0 {
-		b.tokens = min(b.tokens, baseBurst)
+func (c *copier) wakeAt(dueAt time.Time) { c.dueAt = selectEarlierTime(c.dueAt, dueAt) }
+
+// hasReached reports whether it is dueAt yet, and otherwise asks for a tick then.
+func (c *copier) hasReached(dueAt time.Time) bool {
+	if c.now.Before(dueAt) {
+		c.wakeAt(dueAt)
+		return false
 	}
-	// A principal with a backlog leaves the others enough for a call to reach the whole pool, and
-	// the hedges leave that to the next probe.
-	needsProbe := r.canProbe(now) && (r.probe.getCouncilDelay(now) > 0 || r.probe.isDue && r.isBusy())
-	if b.waiting.backlogs.Len() > maxScanLength && now.Sub(b.scannedAt) < sweepInterval {
+	return true
+}
+
+// visitCall sends call to each member that should have it by now.
+func (c *copier) visitCall(call *Call) {
+	for _, a := range call.attempts {
+		if a.window != nil && c.router.isLost(a) {
+			a.releaseSlot()
+		}
+	}
+	if slices.ContainsFunc(call.attempts, func(a *Attempt) bool { return a.isAnswered && !a.isFinished }) {
 		return
 	}
-	isEligible := func(next *Call, backlogLength int) bool {
-		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || needsProbe && !next.wasShed()
-		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
-	}
-	for b.refill(now, 0); b.tokens >= 1 && r.sendRateLimitedCopy(isEligible, r.probe.getCouncilDelay(now) == 0, now); {
-		b.tokens--
-	}
-	if b.tokens >= 1 {
-		b.scannedAt = now
+	firstCopyCount := 0
+	for _, next := range c.candidates {
+		e := next.endpoint
+		notBefore := call.startedAt.Add(wholePoolAge)
+		if firstCopyCount < firstCopyCandidateCount && !call.hasTriedSite(e.member.Site) && !call.hasPromisingCopy(c.now) {
+			firstCopyCount++
+			notBefore = call.startedAt.Add(max(c.router.getLateAge(), minCopyAge))
+		}
+		if earlier := call.findAttempt(e); earlier != nil {
+			notBefore = selectLaterTime(notBefore, earlier.getRepeatTime())
+			if earlier.claimed.Claim != ClaimNothing || !earlier.isFinished && (!c.router.isLost(earlier) || !c.isOverdue(e, earlier.sentAt.Add(maxBackoff), notBefore)) {
+				continue
+			}
+		}
+		if next.needsRetryWindow(call, c.now) {
+			c.sendRetry(call, next, notBefore)
+		} else {
+			c.sendCopy(call, e, notBefore)
+		}
 	}
 }
 
-// sendRateLimitedCopy is sendWaitingCopy for the first call of a principal, within maxCopyRate.
-func (r *Router) sendRateLimitedCopy(isEligible func(next *Call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
-	limiter := r.budget.limiter
-	return limiter.TokensAt(now) >= 1 && r.sendWaitingCopy(isEligible, getFirstCall, keepsTurn, now) && limiter.AllowN(now, 1)
+// hasPromisingCopy reports that a copy of the call is running at a member that is not suspect.
+func (c *Call) hasPromisingCopy(now time.Time) bool {
+	return len(c.attempts) > 1 && slices.ContainsFunc(c.attempts[1:], func(a *Attempt) bool { return !a.isFinished && !a.endpoint.isSuspect(now) })
 }
 
-// sendWaitingCopy reports whether it has sent a copy of a call, which it chooses as fairQueue.pop does. With keepsTurn
-// a call gets all its copies before the next of its principal gets any, which takes a few tokens to an honest member.
-func (r *Router) sendWaitingCopy(isEligible func(next *Call, backlogLength int) bool, selectCall func(*list.List) *Call, keepsTurn bool, now time.Time) bool {
-	b := &r.budget
-	for call := b.waiting.pop(isEligible, selectCall); call != nil; call = b.waiting.pop(isEligible, selectCall) {
-		if call.isParked {
-			r.expireAttempts(call, now)
-		}
-		if call.dueHedgeCount == 0 || !r.sendAttempt(call, now) {
-			call.dueHedgeCount = 0
-			call.unpark()
-			continue
-		}
-		call.dueHedgeCount--
-		if call.dueHedgeCount > 0 {
-			b.waiting.push(call, keepsTurn || call.wasShed())
-		}
+// needsRetryWindow reports that the member may have no capacity for call, which is then no withheld call but part of a backlog.
+func (next candidate) needsRetryWindow(call *Call, now time.Time) bool {
+	e := next.endpoint
+	if now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
 		return true
 	}
+	return !call.isUrgent && (e.isOverloaded() || e.overloadedAt.After(call.startedAt))
+}
+
+// isOverdue reports whether a request that reached an honest member at sentAt would have been committed, by the reports of e.
+// Otherwise it queries e, as soon as the answer may show that and arrive no sooner than notBefore.
+func (c *copier) isOverdue(e *Endpoint, sentAt, notBefore time.Time) bool {
+	r, p := c.router, &e.stream.report
+	sentAt = sentAt.Add(r.getOwnHoldTime())
+	switch {
+	case p.receivedAt.IsZero():
+		return c.hasReached(sentAt.Add(addTolerance(r.usualLatency)))
+	case sentAt.Before(p.horizon):
+		return true
+	case p.isCongested(): // the member reports the end, if there is one
+		notBefore = selectLaterTime(notBefore, p.receivedAt.Add(max(maxBackoff, p.delay)))
+	}
+	roundTrip := r.getRoundTrip(e.member.Site)
+	queryAt := sentAt.Add(addTolerance(r.getExpectedDelay(e, c.now)) - roundTrip/2 + minTickPause)
+	c.wakeAt(r.queryLoad(e, selectLaterTime(queryAt, notBefore.Add(-roundTrip)), c.now))
 	return false
 }
 
-// requestHedges makes at least count hedges of call due.
-func (r *Router) requestHedges(call *Call, count int) {
-	call.dueHedgeCount = max(call.dueHedgeCount, count)
-	if count > 0 {
-		r.budget.waiting.push(call, call.wasShed()) // the first call has the latest refusal of its principal
+// getArrivalTime returns the time at which the answer to call would be back, if the council took no time.
+func (r *Router) getArrivalTime(call *Call) time.Time {
+	if len(call.attempts) == 0 {
+		return call.startedAt
 	}
+	return call.startedAt.Add(r.getRoundTrip(call.attempts[0].endpoint.member.Site))
 }
 
-// leaveSilentMembers sends a copy of a submission for free, if all its members answer nothing and none
-// has shed it. In a stall, only a call's first copy is free.
-func (r *Router) leaveSilentMembers(call *Call, now time.Time) bool {
-	isFree := len(call.attempts) == 1 || r.probe.answeredAt.Sub(call.lastSentAt) > minHedgeDelay
-	return call.isSubmission() && !call.wasShed() && isFree && r.countSilentAttempts(call, now) == len(call.attempts) && r.sendAttempt(call, now)
+// sendCopy sends a call that other members withhold, or have refused without reason.
+func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
+	r, p := c.router, &e.stream.report
+	isFirstCopy := notBefore.Before(call.startedAt.Add(wholePoolAge))
+	window := &e.copies
+	if c.now.Sub(call.startedAt) < wholePoolAge {
+		window = &e.firstCopies
+	}
+	if !window.hasRoom(call.principal, r.getMinCopyCount(c.now), c.now) {
+		c.hasReached(call.startedAt.Add(wholePoolAge))
+		return
+	}
+	isUnreported := isFirstCopy && len(call.attempts) == 1 && !call.wasShed() && r.allowsUnreportedCopy(e, c.now)
+	isUnheld := call.countRunning() == 0 && p.receivedAt.After(call.startedAt)
+	if call.isUrgent && p.isOverloaded { // the report does not cover it
+		isUnheld, notBefore = true, selectLaterTime(notBefore, call.startedAt.Add(urgentCopyAge))
+	}
+	if !isUnreported && !isUnheld && !c.isOverdue(e, r.getArrivalTime(call), notBefore) || !c.hasReached(notBefore) {
+		return
+	}
+	if isUnreported {
+		r.unreportedCopyAt = c.now
+		r.suspect(call.attempts[0].endpoint, c.now)
+		r.startSearch(c.now)
+	}
+	window.admit(c.sendAttempt(call, e), c.now)
 }
+
+// allowsUnreportedCopy reports that the client has lately had no reason to query e, nor any sign of a slow council.
+func (r *Router) allowsUnreportedCopy(e *Endpoint, now time.Time) bool {
+	p := &e.stream.report
+	if now.Sub(selectLaterTime(r.unreportedCopyAt, p.receivedAt)) < unreportedCopyInterval || p.isCongested() {
+		return false
+	}
+	return max(r.getExpectedDelay(e, now), r.usualLatency) < timelyLatency
+}
+
+// sendRetry sends a call of a backlog, to one member at a time.
+func (c *copier) sendRetry(call *Call, next candidate, notBefore time.Time) {
+	r, e := c.router, next.endpoint
+	window := &e.retries
+	if !call.deadline.IsZero() && call.deadline.Sub(c.now) < r.getTargetLatency()+timelyLatency {
+		return
+	}
+	notBefore = selectLaterTime(notBefore, next.refusedAt.Add(refusalPause))
+	if call.countRunning() > 0 {
+		notBefore = selectLaterTime(notBefore, call.lastSentAt.Add(maxBackoff))
+	}
+	isTrial := e.isOverloaded() || window.size < 1 || window.servedAt.Before(selectLaterTime(next.refusedAt, e.overloadedAt))
+	if isTrial { // members take turns, since a faulty one may withhold every trial
+		notBefore = selectLaterTime(notBefore, r.trials.getNextTrialTime())
+		notBefore = selectLaterTime(notBefore, window.usedAt.Add(2*r.trials.getNextTrialTime().Sub(r.trials.trialAt)))
+	} else if !window.hasRoom(call.principal, 0, c.now) {
+		return
+	}
+	if !c.hasReached(notBefore) || call.countRunning() > 0 && !isTrial && !c.isOverdue(e, call.lastSentAt, notBefore) {
+		return
+	}
+	if isTrial {
+		r.trials = trials{c.now, r.trials.failureCount + 1}
+	}
+	window.admit(c.sendAttempt(call, e), c.now)
+}
+
+func (c *copier) sendAttempt(call *Call, e *Endpoint) *Attempt {
+	r := c.router
+	c.hasCopied = true
+	a := r.sendAttempt(call, e, c.now)
+	a.expectedLatency = max(addTolerance(e.stream.report.delay)+r.getRoundTrip(e.member.Site), timelyLatency)
+	return a
+}
+
+// isLost reports that the council has served a submission that was sent much later than a.
+func (r *Router) isLost(a *Attempt) bool { return r.servedSentAt.Sub(a.sentAt) >= maxBackoff }

@@ -1,5 +1,11 @@
-// Package failover decides which members get a client's submissions and reads:
-// the first member, copies, retries, their budget, penalties, the pool of streams and the window.
+// Package failover decides which members get a client's submissions and reads. It has five rules:
+//
+//  1. A call has as many attempts running as it needs answers, at the best members (route.go).
+//  2. A submission is copied to a member only if that member's report shows it to be overdue (copies.go, report.go).
+//  3. Windows bound the copies and the retries at each member (copy_window.go), and the calls of the client (window.go).
+//     In an overload the submissions go in batches (stream.go).
+//  4. A member that does not answer a probe is frozen, and its connection is soon replaced (liveness.go).
+//  5. Members are ranked by their latency, and penalized for a call that needed another member (selector.go).
 //
 // A [Router] is a deterministic state machine. It has no goroutine, lock, socket, clock or
 // source of randomness of its own, and iterates over no map. Package client drives it
@@ -8,16 +14,15 @@
 // Each exported method is an event, and takes the current time. Effects leave through
 // four interfaces: [Driver] for the client, [Connection] for a member, [Sender] for a stream
 // and [Caller] for a call. An effect must not block or call the Router; its result is a later event.
+// Calls have no timers: [Router.Tick] advances those that are late.
 //
 // The driver runs a submission in these steps, and a read without the window:
 //
 //  1. [Window.Acquire], unless the request is urgent. If that fails, it waits for Caller.Wake.
-//  2. [Router.StartCall], which returns the delay of the call's timer.
+//  2. [Router.StartCall].
 //  3. For each answer that [Router.ReceiveAnswer] or Caller.FailAttempt has delivered,
 //     it verifies the answer and passes the result to [Router.RecordAnswer].
-//  4. Unless that has ended the call, [Router.AdvanceCall], which restarts the timer. It also
-//     runs when the timer expires, after Caller.Wake, and as [Call.NeedsMember] says.
-//  5. [Window.Release] and [Router.FinishCall], however the call has ended.
+//  4. [Window.Release] and [Router.FinishCall], however the call has ended.
 //
 // The Router sees no request, signature or certificate, and verifies nothing.
 package failover

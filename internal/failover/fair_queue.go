@@ -11,16 +11,12 @@ type fairQueue struct {
 	backlogs roundrobin.Queue[string, list.List]
 }
 
-// push adds call before or after its principal's others, unless it is in a queue.
-func (q *fairQueue) push(call *Call, isFirst bool) {
+// push adds call after its principal's others, unless it is in a queue.
+func (q *fairQueue) push(call *Call) {
 	if call.queueElement != nil {
 		return
 	}
-	calls := q.backlogs.FindOrAdd(call.principal)
-	call.queueElement = calls.PushBack(call)
-	if isFirst {
-		calls.MoveToFront(call.queueElement)
-	}
+	call.queueElement = q.backlogs.FindOrAdd(call.principal).PushBack(call)
 }
 
 // remove takes call out of q, if it is in a queue.
@@ -36,18 +32,16 @@ func (q *fairQueue) remove(call *Call) {
 	}
 }
 
-// pop finds the next principal whose first call isEligible accepts, and returns the one of its calls that
-// selectCall chooses, or nil. A nil isEligible accepts all.
-func (q *fairQueue) pop(isEligible func(next *Call, backlogLength int) bool, selectCall func(*list.List) *Call) *Call {
-	for principal, calls := range q.backlogs.All() {
-		if isEligible == nil || isEligible(getFirstCall(calls), calls.Len()) {
-			next := selectCall(calls)
-			q.backlogs.EndTurn(principal)
-			q.remove(next)
-			return next
-		}
+// pop returns the call that selectCall chooses from those of the next principal, or nil.
+func (q *fairQueue) pop(selectCall func(*list.List) *Call) *Call {
+	principal, calls := q.backlogs.Front()
+	if calls == nil {
+		return nil
 	}
-	return nil
+	next := selectCall(calls)
+	q.backlogs.EndTurn(principal)
+	q.remove(next)
+	return next
 }
 
 func getCall(element *list.Element) *Call {

@@ -1,165 +1,179 @@
 package failover
 
-import "time"
-
-const (
-	// minPingTimeout is the time, beyond the round trip, in which a member must answer a ping.
-	minPingTimeout = minHedgeDelay / 2
-	// maxPingTimeout bounds the timeout of a member whose recent pings were slow.
-	maxPingTimeout = time.Second
+import (
+	"errors"
+	"time"
 )
 
-// liveness tells a frozen member from a busy one, which the latency of calls cannot. A member that has
-// calls and sends nothing is pinged. A faulty member can answer pings, so an answer prevents no failover.
+const (
+	// minProbeTimeout is the time, beyond the round trip, in which a member must answer a probe.
+	minProbeTimeout = timelyLatency / 2
+	// minReconnectTimeout is the time after which a connection without an answer to a probe is replaced.
+	minReconnectTimeout = 3250 * time.Millisecond
+	// unneededConnectionDelay is added for a member that no call needs.
+	unneededConnectionDelay = 10 * time.Second
+)
+
+var errSilent = errors.New("the connection is silent")
+
+// liveness tells a frozen member from a busy one, which the latency of calls cannot. A member that has calls and sends nothing
+// gets a probe: a query on its stream, or else a ping. A faulty member can answer probes, so an answer prevents no copy.
 type liveness struct {
-	// isFrozen is set when a ping is overdue. Any response clears it, and so does the end of the ping.
+	// isFrozen is set when a probe is overdue. Any response clears it.
 	isFrozen bool
 	// reads holds the attempts of reads that are in progress at the member.
 	reads attemptList
-
-	// isMonitored reports that the driver will call CheckLiveness.
-	isMonitored bool
 	// waitingSince is the time of the last answer to a call, or of the first attempt after an idle period.
 	waitingSince time.Time
-	// respondedAt is the time of the last response to a call or to a ping.
-	respondedAt time.Time
-	// pingSentAt is zero unless a ping is in progress.
-	pingSentAt, pingEndedAt time.Time
-	// peakPingLatency counts for probeMemory after peakPingAt, so that an overloaded member is not repeatedly frozen.
-	peakPingLatency time.Duration
-	peakPingAt      time.Time
-}
-
-func selectLaterTime(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	respondedAt  time.Time
+	// probedAt is zero unless a probe is in progress.
+	probedAt  time.Time
+	isPinging bool
+	// probeLag is the time beyond the round trip that the last probe took. It includes the waits for both machines' cores.
+	probeLag time.Duration
+	// reconnectAt is the time at which the probe's connection is replaced, or zero until that is drawn.
+	reconnectAt time.Time
+	// reconnectCount counts the replacements since the last response.
+	reconnectCount int
 }
 
 func (e *Endpoint) hasAttempts() bool {
 	return e.reads.length > 0 || e.stream != nil && e.stream.unanswered.length > 0
 }
 
-func (l *liveness) getPeakPingLatency(now time.Time) time.Duration {
-	if now.Sub(l.peakPingAt) > probeMemory {
-		return 0
+func (e *Endpoint) sendProbe(now time.Time) {
+	e.probedAt, e.reconnectAt = now, time.Time{}
+	switch {
+	case e.IsReady() && !e.stream.report.receivedAt.IsZero():
+		e.stream.isQueryDue, e.stream.report.queriedAt = true, now
+		e.stream.sender.Wake()
+	case (e.stream == nil || e.IsReady()) && !e.isPinging: // the first message of a new stream has a report
+		e.isPinging = true
+		e.connection.SendPing()
 	}
-	return l.peakPingLatency
-}
-
-// monitorEndpoint must be called before e gets an attempt.
-func (r *Router) monitorEndpoint(e *Endpoint, now time.Time) {
-	if !e.hasAttempts() {
-		e.waitingSince = now
-	}
-	if !e.isMonitored {
-		e.scheduleLivenessCheck(minHedgeDelay)
-	}
-}
-
-// scheduleLivenessCheck waits at most minHedgeDelay, because an answer ends the backoff of the pings.
-func (e *Endpoint) scheduleLivenessCheck(delay time.Duration) {
-	e.isMonitored = true
-	e.connection.ScheduleLivenessCheck(min(delay, minHedgeDelay))
-}
-
-// CheckLiveness takes the expiry of the timer of Connection.ScheduleLivenessCheck.
-func (r *Router) CheckLiveness(e *Endpoint, now time.Time) {
-	e.isMonitored = false
-	if !r.isClosed && (e.hasAttempts() || !e.pingSentAt.IsZero() && !e.isFrozen) {
-		e.scheduleLivenessCheck(r.advanceLiveness(e, now))
-	}
-}
-
-// advanceLiveness sends a ping or marks e as frozen, if that is due. It returns the time until the next check.
-func (r *Router) advanceLiveness(e *Endpoint, now time.Time) time.Duration {
-	if e.pingSentAt.IsZero() {
-		// The pings back off while the member answers them and no call, as in a stall or a long poll.
-		// A silence within the latency of a slow council needs none, or every call of a light client would cause one.
-		silentSince := selectLaterTime(e.pingEndedAt, e.waitingSince)
-		interval := min(max(2*silentSince.Sub(e.waitingSince), minHedgeDelay, lagFactor*r.probe.getLastDelay(now)), maxRetryDelay)
-		if delay := interval - now.Sub(silentSince); delay > 0 {
-			return delay
-		}
-		if !r.needsPing(e) {
-			return minHedgeDelay
-		}
-		e.startPing(now)
-	}
-	timeout := r.getRoundTrip(e.member.Site) + min(max(2*e.getPeakPingLatency(now), minPingTimeout), maxPingTimeout)
-	if delay := timeout - now.Sub(selectLaterTime(e.pingSentAt, e.respondedAt)); delay > 0 {
-		return delay
-	}
-	if !e.isFrozen {
-		r.markSiteFrozen(e, now)
-	}
-	return minHedgeDelay
-}
-
-// needsPing reports whether e has a call that could go to another member. A submission at the whole pool cannot.
-func (r *Router) needsPing(e *Endpoint) bool {
-	if e.stream != nil {
-		for a := range e.stream.unanswered.all {
-			if a.call.countRunning() < r.pool.size {
-				return true
-			}
-		}
-	}
-	return e.reads.length > 0
-}
-
-// markSiteFrozen marks overdue as frozen. A site often fails as a whole, so its other
-// connected members that have been as silent count as frozen until they answer a ping.
-func (r *Router) markSiteFrozen(overdue *Endpoint, now time.Time) {
-	for _, e := range r.endpoints {
-		if e != overdue && (e.member.Site != overdue.member.Site || !e.IsReady() || e.respondedAt.After(overdue.pingSentAt)) {
-			continue
-		}
-		e.isFrozen = true
-		if e.pingSentAt.IsZero() {
-			e.startPing(now)
-		}
-		for a := range e.reads.all {
-			a.call.caller.Wake()
-		}
-		if e.stream != nil {
-			for a := range e.stream.unanswered.all {
-				a.call.caller.Wake()
-			}
-		}
-	}
-}
-
-func (e *Endpoint) startPing(now time.Time) {
-	e.pingSentAt = now
-	e.connection.SendPing()
 }
 
 // FinishPing takes the end of Connection.SendPing.
 func (r *Router) FinishPing(e *Endpoint, isAnswered bool, now time.Time) {
-	latency := now.Sub(e.pingSentAt) - r.getRoundTrip(e.member.Site)
-	e.pingSentAt, e.pingEndedAt = time.Time{}, now
-	if !isAnswered { // the member's calls fail with its connection, or else cause another ping
-		e.isFrozen = false
-		return
+	e.isPinging = false
+	if isAnswered {
+		r.finishProbe(e, now)
+		r.recordResponse(e, now)
+	} else { // the member's reads fail with its connection, or else cause another ping
+		e.probedAt, e.isFrozen = time.Time{}, false
 	}
-	if peak := e.getPeakPingLatency(now); latency > peak/2 {
-		e.peakPingLatency, e.peakPingAt = max(latency, scaleDuration(peak, 1-latencyGain)), now
-	}
-	r.recordResponse(e, now)
 }
 
-// recordCallResponse takes a message of a stream, or the response to a read.
-func (r *Router) recordCallResponse(e *Endpoint, now time.Time) {
-	e.waitingSince = now
-	r.recordResponse(e, now)
+func (r *Router) finishProbe(e *Endpoint, now time.Time) {
+	if !e.probedAt.IsZero() {
+		e.probeLag = min(max(now.Sub(e.probedAt)-r.getRoundTrip(e.member.Site), 0), maxBackoff/2)
+		e.probedAt = time.Time{}
+	}
+	r.scheduleTick(now, now)
 }
 
 func (r *Router) recordResponse(e *Endpoint, now time.Time) {
-	e.respondedAt = now
+	e.respondedAt, e.reconnectAt, e.reconnectCount = now, time.Time{}, 0
 	if e.isFrozen {
-		e.isFrozen = false
-		r.driver.AnnounceStream()
+		e.isFrozen, r.rankedAt = false, time.Time{}
+		r.scheduleTick(now, now)
 	}
+}
+
+// checkLiveness sends the probes that are due, and acts on those that are overdue. It returns the time of its next step.
+func (r *Router) checkLiveness(now time.Time) (dueAt time.Time) {
+	for _, e := range r.endpoints {
+		if e.probedAt.IsZero() && e.hasAttempts() {
+			if probeAt := r.getProbeTime(e); now.Before(probeAt) {
+				dueAt = selectEarlierTime(dueAt, probeAt)
+			} else {
+				e.sendProbe(now)
+			}
+		}
+		if !e.probedAt.IsZero() {
+			dueAt = selectEarlierTime(dueAt, selectEarlierTime(r.checkFrozen(e, now), r.checkConnection(e, now)))
+		}
+	}
+	return dueAt
+}
+
+// getProbeTime backs off while the member answers probes and no call, as in a stall or a long poll.
+func (r *Router) getProbeTime(e *Endpoint) time.Time {
+	silentSince := selectLaterTime(e.respondedAt, e.waitingSince)
+	return silentSince.Add(min(max(silentSince.Sub(e.waitingSince), r.getLateAge(), minCopyAge, r.usualLatency), maxBackoff))
+}
+
+// checkFrozen judges e by the members that have answered since its probe. If none has, the client itself
+// may be short of CPU or cut off, and it probes the pool. It returns the time of its next step.
+func (r *Router) checkFrozen(e *Endpoint, now time.Time) time.Time {
+	if e.isFrozen {
+		return time.Time{}
+	}
+	timeout := r.getRoundTrip(e.member.Site) + max(minProbeTimeout, 2*e.probeLag)
+	if !e.IsReady() {
+		timeout += readTimeout // for a handshake
+	}
+	silentSince := selectLaterTime(e.probedAt, e.respondedAt)
+	if now.Sub(silentSince) < timeout {
+		return silentSince.Add(timeout)
+	}
+	var frozenAt time.Time
+	for _, other := range r.endpoints {
+		if other.respondedAt.After(silentSince) {
+			frozenAt = selectEarlierTime(frozenAt, silentSince.Add(timeout+2*other.probeLag))
+		}
+	}
+	if !frozenAt.IsZero() && now.Before(frozenAt) {
+		return frozenAt
+	}
+	if !frozenAt.IsZero() {
+		r.markFrozen(e)
+	}
+	// A site often fails as a whole, and the calls need a member that has not.
+	for _, other := range r.ranking {
+		if e.hasAttempts() && other.IsReady() && other.probedAt.IsZero() && !other.respondedAt.After(silentSince) {
+			other.sendProbe(now)
+		}
+	}
+	return now.Add(minProbeTimeout)
+}
+
+// markFrozen has the current tick visit all calls of e.
+func (r *Router) markFrozen(e *Endpoint) {
+	e.isFrozen, r.rankedAt = true, time.Time{}
+	for a := range e.reads.all {
+		r.markLate(a.call)
+	}
+	if e.stream != nil {
+		for a := range e.stream.unanswered.all {
+			r.markLate(a.call)
+		}
+	}
+}
+
+// checkConnection replaces a connection that has been silent for too long. After an outage, TCP would wait about
+// as long again, and a firewall may have dropped the flow for good. It returns the time of its next step.
+func (r *Router) checkConnection(e *Endpoint, now time.Time) time.Time {
+	if e.reconnectAt.IsZero() {
+		timeout := min(minReconnectTimeout<<min(e.reconnectCount, 8), IdleTimeout)
+		e.reconnectAt = selectLaterTime(e.probedAt, e.respondedAt).Add(timeout + r.drawDuration(timeout/8))
+	}
+	if now.Before(e.reconnectAt) {
+		return e.reconnectAt
+	}
+	// While other members serve the calls, the handshakes of a thousand clients would only slow this one's recovery.
+	if e.isFrozen && now.Sub(r.unroutedAt) > maxBackoff && now.Sub(e.reconnectAt) < unneededConnectionDelay {
+		return now.Add(maxBackoff / 2)
+	}
+	e.reconnectAt = time.Time{}
+	if !e.connection.CloseIfSilent(now.Sub(selectLaterTime(e.probedAt, e.respondedAt))) {
+		e.probedAt = now
+		return now
+	}
+	e.reconnectCount++
+	e.probedAt, e.probeLag = time.Time{}, 0
+	if e.stream != nil {
+		r.CloseStream(e.stream, errSilent, now)
+	}
+	return now
 }

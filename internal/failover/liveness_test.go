@@ -5,25 +5,48 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// A ping for every call of a slow council would add to its load.
-func TestFirstPingFollowsTheCouncilLatency(t *testing.T) {
-	now := time.Now()
-	for councilDelay, expected := range map[time.Duration]time.Duration{0: minHedgeDelay, 300 * time.Millisecond: 600 * time.Millisecond, time.Minute: maxRetryDelay} {
-		r, e := &Router{probe: probe{delay: councilDelay, expiresAt: now.Add(probeMemory)}}, new(Endpoint)
-		e.waitingSince = now
-		require.Equal(t, "time until the first ping", r.advanceLiveness(e, now), expected)
+func TestCallsLeaveAFrozenMemberInAStall(t *testing.T) {
+	c := newTestClient(t, "a", "a", "b")
+	c.members[0].loadReport, c.members[1].loadReport, c.members[2].loadReport = nil, nil, &bulwarkv1.LoadReport{IsStalled: true}
+	c.startSubmission("engineer")
+	c.runFor(timelyLatency)
+	c.startSubmission("engineer")
+	c.runFor(minProbeTimeout + stepMargin)
+	require.Equal(t, "submissions at the site that answers", c.members[2].submissionCount, 2)
+}
+
+// To a client that is short of CPU or cut off, all members are equally silent.
+func TestSilenceOfAllMembersCausesNoCopyAndReplacesTheConnections(t *testing.T) {
+	c := newTestClient(t, "a", "b", "c")
+	for _, m := range c.members {
+		m.loadReport = nil
+	}
+	c.unreportedCopyAt = c.now.Add(time.Minute)
+	c.startSubmission("engineer")
+	c.runFor(minReconnectTimeout)
+	require.Equal(t, "submissions", c.countSubmissions(), 1)
+	for _, m := range c.members {
+		require.Equal(t, "queries", m.queryCount, 1)
+		require.Equal(t, "replacements before minReconnectTimeout", m.silenceCount, 0)
+	}
+	c.runFor(time.Second)
+	for _, m := range c.members {
+		require.Equal(t, "replacements", m.silenceCount, 1)
 	}
 }
 
-func TestSubmissionAtWholePoolNeedsNoPing(t *testing.T) {
-	r := newPooledRouter("a")
-	r.pool.size = 2
-	e := r.endpoints[0]
-	held := addOpenSubmission(e, 1, time.Time{})
-	require.Equal(t, "needsPing with an untried member", r.needsPing(e), true)
-	held.attempts = []*Attempt{{}, {}}
-	r.advanceLiveness(e, time.Now())
-	require.Equal(t, "pingSentAt", e.pingSentAt, time.Time{})
+func TestTimelyCallsCauseNoQueryAndNoTick(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	for range 10 {
+		call := c.startSubmission("engineer")
+		c.runFor(50 * time.Millisecond)
+		c.RecordAnswer(c.ReceiveAnswer(c.endpoints[0].stream, call.tag, c.now), Answer{}, c.now)
+		c.FinishCall(call, c.now)
+		c.runFor(time.Second)
+	}
+	require.Equal(t, "queries", c.members[0].queryCount+c.members[1].queryCount, 0)
+	require.Equal(t, "ticks", c.tickCount, 0)
 }

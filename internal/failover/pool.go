@@ -12,7 +12,7 @@ import (
 // thousand clients that lose a site start none.
 //
 // A new client is cold, and connects only to its nearest member, because most
-// processes make one request. It becomes warm after a failure or minHedgeDelay.
+// processes make one request. It becomes warm after a failure or timelyLatency.
 type pool struct {
 	size      int
 	startedAt time.Time
@@ -36,7 +36,7 @@ func (r *Router) getRoundTrip(site string) time.Duration {
 	if site == r.site {
 		return 0
 	}
-	return cmp.Or(r.pool.roundTrips[site], minHedgeDelay)
+	return cmp.Or(r.pool.roundTrips[site], timelyLatency)
 }
 
 // choosePool takes members from each site in turn, starting with Config.Site.
@@ -66,7 +66,7 @@ func (r *Router) MaintainPool(now time.Time) {
 	if p.startedAt.IsZero() {
 		p.startedAt = now
 	}
-	if now.Sub(p.startedAt) >= minHedgeDelay {
+	if now.Sub(p.startedAt) >= timelyLatency {
 		r.MarkWarm()
 	}
 	knowsSite := len(r.endpoints) > 0 && r.endpoints[0].member.Site == r.site
@@ -93,7 +93,7 @@ func (r *Router) MaintainPool(now time.Time) {
 // PrepareAgreement starts a TCP handshake with every member, if the client has just started.
 // The nearest f + 1 are then connected as soon as they are known, one round trip sooner.
 func (r *Router) PrepareAgreement(now time.Time) {
-	if r.pool.hasDialedEarly || !r.pool.startedAt.IsZero() && now.Sub(r.pool.startedAt) >= minHedgeDelay {
+	if r.pool.hasDialedEarly || !r.pool.startedAt.IsZero() && now.Sub(r.pool.startedAt) >= timelyLatency {
 		return
 	}
 	r.pool.hasDialedEarly = true
@@ -106,30 +106,30 @@ func (r *Router) PrepareAgreement(now time.Time) {
 
 // RecordConnection takes a TCP handshake with a member of site. It returns the time until which the TLS handshake
 // waits for Driver.ReleaseHandshakes. That of the first connection does not wait: a cold client has then found its nearest site.
-func (r *Router) RecordConnection(site string, roundTrip time.Duration) (handshakeAt time.Time) {
+func (r *Router) RecordConnection(site string, roundTrip time.Duration, now time.Time) (handshakeAt time.Time) {
 	p := &r.pool
 	if len(p.roundTrips) > 0 && !p.isWarm {
-		handshakeAt = p.startedAt.Add(minHedgeDelay)
+		handshakeAt = p.startedAt.Add(timelyLatency)
 	}
 	p.roundTrips[site] = max(min(roundTrip, cmp.Or(p.roundTrips[site], roundTrip)), 1)
-	r.driver.AnnounceStream()
+	r.announceStream(now)
 	return handshakeAt
 }
 
 // isAwaitingDistance reports whether a new client still waits for a TCP handshake
 // with the member's site. It asks nearer members, which it is about to find.
 func (r *Router) isAwaitingDistance(e *Endpoint, now time.Time) bool {
-	return now.Sub(r.pool.startedAt) < minHedgeDelay && e.member.Site != r.site && r.pool.roundTrips[e.member.Site] == 0
+	return now.Sub(r.pool.startedAt) < timelyLatency && e.member.Site != r.site && r.pool.roundTrips[e.member.Site] == 0
 }
 
 // isAwaitingOwnSite reports whether a new client prefers a handshake at Config.Site to e, even if e is ready first.
 func (r *Router) isAwaitingOwnSite(e *Endpoint, now time.Time) bool {
-	return r.site != "" && e.member.Site != r.site && now.Sub(r.pool.startedAt) < minHedgeDelay
+	return r.site != "" && e.member.Site != r.site && now.Sub(r.pool.startedAt) < timelyLatency
 }
 
 // PollReady maintains the pool for a caller that has no call yet, and reports whether a member can take requests.
 // If none can, the caller polls again after delay, or after Driver.AnnounceStream.
 func (r *Router) PollReady(now time.Time) (isReady bool, delay time.Duration) {
 	r.MaintainPool(now)
-	return slices.ContainsFunc(r.endpoints, (*Endpoint).IsReady), minHedgeDelay - now.Sub(r.pool.startedAt)%minHedgeDelay
+	return slices.ContainsFunc(r.endpoints, (*Endpoint).IsReady), timelyLatency - now.Sub(r.pool.startedAt)%timelyLatency
 }

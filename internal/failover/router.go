@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -8,19 +9,25 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// IdleTimeout is the time for which a driver keeps a connection that has no stream.
-const IdleTimeout = 30 * time.Second
+const (
+	// IdleTimeout is the time for which a driver keeps a connection that has no stream.
+	IdleTimeout = 30 * time.Second
+	// maxBackoff bounds the intervals between repetitions, probes and dials.
+	maxBackoff = time.Second
+)
 
 // Driver takes the effects that concern the whole client.
 type Driver interface {
 	// NewConnection returns the connection to member, without dialing.
 	NewConnection(e *Endpoint, member certificate.Member) Connection
-	// AnnounceStream reports that a member has connected, become ready, failed or recovered.
+	// AnnounceStream reports that a member has connected, become ready or failed.
 	AnnounceStream()
 	// ReleaseHandshakes ends, once and for all, the delay that RecordConnection returns.
 	ReleaseHandshakes()
-	// MeasureElapsedTime returns how long the current event, whose time is now, has taken so far.
-	MeasureElapsedTime(now time.Time) time.Duration
+	// ScheduleTick calls Tick after delay, in place of any earlier schedule.
+	ScheduleTick(delay time.Duration)
+	// CancelTick withdraws that schedule.
+	CancelTick()
 }
 
 // Connection takes the effects that concern one member.
@@ -31,8 +38,8 @@ type Connection interface {
 	DialEarly()
 	// SendPing starts a ping, which ends with FinishPing.
 	SendPing()
-	// ScheduleLivenessCheck calls CheckLiveness after delay.
-	ScheduleLivenessCheck(delay time.Duration)
+	// CloseIfSilent closes the member's connections unless a byte has arrived within duration, and reports whether it has.
+	CloseIfSilent(duration time.Duration) bool
 	// Close ends the connection of a member that has left, or has another address or key.
 	Close()
 }
@@ -47,7 +54,7 @@ type Sender interface {
 
 // Caller takes the effects that concern one call.
 type Caller interface {
-	// Wake reports that the Window has admitted the call, or else asks for AdvanceCall.
+	// Wake reports that the Window has admitted the call.
 	Wake()
 	// StartRead sends the read to the member of a. It ends with FinishRead.
 	StartRead(a *Attempt)
@@ -57,7 +64,6 @@ type Caller interface {
 
 // Slots is the Window, or a wrapper that locks it.
 type Slots interface {
-	CountActive() int
 	Release(call *Call, now time.Time)
 }
 
@@ -92,9 +98,19 @@ type Router struct {
 	// endpoints starts with the pool.
 	endpoints []*Endpoint
 	pool      pool
-	selector  selector
-	probe     probe
-	budget    budget
+	// timelyCalls holds the calls that are not late yet, oldest first.
+	timelyCalls list.List
+	lateCalls   fairQueue
+	// candidateBuffer saves an allocation for each principal in a tick.
+	candidateBuffer []candidate
+	trials          trials
+	callRate        callRate
+	// unreportedCopyAt is the time of the last copy that no report has allowed.
+	unreportedCopyAt time.Time
+	// unroutedAt is the last time at which a call found no member.
+	unroutedAt time.Time
+	selector
+	ticker
 }
 
 // Endpoint is the client's view of one member. A change of the member's address or TLS key replaces it.
@@ -108,8 +124,14 @@ type Endpoint struct {
 	// failureCount counts consecutive failed streams, and sets retryAt.
 	failureCount int
 	retryAt      time.Time
+	isRemoved    bool
+
+	refusalHistory
+	// copies are of late submissions, retries of those that are refused for overload, and repeats of calls that the member has answered.
+	// firstCopies, before wholePoolAge, leave room for the calls that are nearer to their bound.
+	firstCopies, copies, retries, repeats copyWindow
 	history
-	lag
+	liveness
 }
 
 // GetConnection returns the driver's part of e.
@@ -123,13 +145,15 @@ func New(config Config) *Router {
 	return &Router{
 		site: config.Site, allowedMembers: config.Members, driver: config.Driver, window: config.Window, random: config.Random,
 		pool:     pool{roundTrips: map[string]time.Duration{}},
-		selector: selector{baseline: minHedgeDelay},
-		budget:   newBudget(),
+		selector: selector{baseline: timelyLatency},
 	}
 }
 
 // Close stops all further attempts, streams and pings.
-func (r *Router) Close() { r.isClosed = true }
+func (r *Router) Close() {
+	r.isClosed = true
+	r.stopTicks()
+}
 
 // ListEndpoints returns the members, those of the pool first. The caller must not modify the slice.
 func (r *Router) ListEndpoints() []*Endpoint { return r.endpoints }
@@ -146,21 +170,27 @@ func (r *Router) SetMembership(membership *certificate.Membership, now time.Time
 			r.CloseStream(e.stream, errReplaced, now)
 		}
 		e.connection.Close()
+		e.isRemoved = true
 		return true
 	})
 	keptCount := len(r.endpoints)
 	for _, member := range membership.Members() {
 		isAllowed := len(r.allowedMembers) == 0 || slices.Contains(r.allowedMembers, member.ID)
 		if isAllowed && !slices.ContainsFunc(r.endpoints, func(e *Endpoint) bool { return e.member.ID == member.ID }) {
-			e := &Endpoint{member: member}
-			e.connection = r.driver.NewConnection(e, member)
-			r.endpoints = append(r.endpoints, e)
+			r.endpoints = append(r.endpoints, r.newEndpoint(member))
 		}
 	}
 	// The order spreads the clients' pools over the members of each site.
 	added := r.endpoints[keptCount:]
 	r.random.Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
 	r.choosePool()
+	r.announceStream(now)
+}
+
+func (r *Router) newEndpoint(member certificate.Member) *Endpoint {
+	e := &Endpoint{member: member, retries: copyWindow{size: 1}}
+	e.connection = r.driver.NewConnection(e, member)
+	return e
 }
 
 // CountRequiredAgreement returns how many members must agree on an unsigned claim.
@@ -173,8 +203,20 @@ func (r *Router) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(r.random.Int64N(int64(limit)))
 }
 
-// drawBackoff returns base * 2^count, at most maxRetryDelay, with up to half of it removed at random.
-func (r *Router) drawBackoff(base time.Duration, count int) time.Duration {
-	delay := wait.Backoff{Initial: base, Max: maxRetryDelay}.ComputeDelay(count)
-	return delay - r.drawDuration(delay/2+1)
+// computeBackoff returns base * 2^count, at most maxBackoff.
+func computeBackoff(base time.Duration, count int) time.Duration {
+	return wait.Backoff{Initial: base, Max: maxBackoff}.ComputeDelay(count)
+}
+
+// announceStream takes a change in the members that calls can use.
+func (r *Router) announceStream(now time.Time) {
+	r.rankedAt = time.Time{}
+	r.driver.AnnounceStream()
+	for element := r.timelyCalls.Front(); element != nil; element = element.Next() {
+		if call := getCall(element); len(call.attempts) == 0 || call.needsAgreement() {
+			r.rankMembers(now)
+			r.routeCall(call, now)
+		}
+	}
+	r.scheduleTick(now, now)
 }

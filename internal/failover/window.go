@@ -15,10 +15,8 @@ const minBacklogCallCount = 64
 //
 // It shares no state with the Router, so a driver can give it a lock of its own. The zero value is empty.
 type Window struct {
-	activeCount int
-	// activeCounts is indexed by principal, and has no zeros.
-	activeCounts map[string]int
-	waiting      fairQueue
+	shares
+	waiting fairQueue
 	// backlogCount counts the active calls that have waited.
 	backlogCount int
 	// reservedCount is the number of slots that only new calls may take.
@@ -28,20 +26,9 @@ type Window struct {
 // CountActive returns the number of calls that hold a slot.
 func (w *Window) CountActive() int { return w.activeCount }
 
-// hasRoom lets a principal below its equal share into a second window, so that
-// it does not wait for the calls of one that filled the first.
-func (w *Window) hasRoom(principal string) bool {
-	return w.CountActive() < maxActiveCallCount ||
-		w.CountActive() < 2*maxActiveCallCount && w.activeCounts[principal] < maxActiveCallCount/(len(w.activeCounts)+1)
-}
-
 func (w *Window) admit(call *Call) {
 	call.hasSlot = true
-	w.activeCount++
-	if w.activeCounts == nil {
-		w.activeCounts = map[string]int{}
-	}
-	w.activeCounts[call.principal]++
+	w.add(call.principal)
 }
 
 // Release frees the call's slot, if it has one, and wakes the waiting calls that it admits.
@@ -50,11 +37,7 @@ func (w *Window) Release(call *Call, now time.Time) {
 		return
 	}
 	call.hasSlot = false
-	w.activeCount--
-	w.activeCounts[call.principal]--
-	if w.activeCounts[call.principal] == 0 {
-		delete(w.activeCounts, call.principal)
-	}
+	w.remove(call.principal)
 	if call.hasWaited {
 		w.backlogCount--
 	}
@@ -65,7 +48,7 @@ func (w *Window) Release(call *Call, now time.Time) {
 		w.reservedCount = min(max(w.reservedCount+1-call.growthFactor, 0), maxActiveCallCount)
 	}
 	for w.hasRoomForBacklog() {
-		next := w.waiting.pop(nil, selectCall)
+		next := w.waiting.pop(selectCall)
 		if next == nil {
 			return
 		}
@@ -83,8 +66,8 @@ func (w *Window) hasRoomForBacklog() bool {
 
 // Acquire gives call a slot, or else queues it and reports false. Release wakes a queued call when it gets one.
 func (w *Window) Acquire(call *Call) bool {
-	if !w.hasRoom(call.principal) {
-		w.waiting.push(call, false)
+	if !w.admits(call.principal, maxActiveCallCount) {
+		w.waiting.push(call)
 		return false
 	}
 	w.admit(call)

@@ -13,14 +13,14 @@ func newFullWindow() (w *Window, active, waiting []*Call) {
 	for i := range maxActiveCallCount {
 		active, waiting = append(active, new(Call)), append(waiting, &Call{caller: new(testCaller)})
 		w.admit(active[i])
-		w.waiting.push(waiting[i], false)
+		w.waiting.push(waiting[i])
 	}
 	return w, active, waiting
 }
 
 func releaseAfterLatency(w *Window, calls []*Call, latency time.Duration) {
 	for _, call := range calls {
-		call.growthFactor = computeGrowthFactor(latency, minCommitLatency)
+		call.growthFactor = computeGrowthFactor(latency, minTargetLatency)
 		w.Release(call, testTime)
 	}
 }
@@ -31,13 +31,13 @@ func TestWindowBacklogYieldsWhileCouncilHasQueue(t *testing.T) {
 	if count := w.CountActive(); count != minBacklogCallCount {
 		t.Fatalf("%d calls of the backlog are active after late successes, expected %d", count, minBacklogCallCount)
 	}
-	releaseAfterLatency(w, waiting[:maxActiveCallCount/2], minCommitLatency)
+	releaseAfterLatency(w, waiting[:maxActiveCallCount/2], minTargetLatency/maxGrowthFactor)
 	require.Equal(t, "active calls after timely successes", w.CountActive(), maxActiveCallCount/2)
 }
 
 func TestWindowAdmitsOldestCallAfterSuccessAndNewestAfterFailure(t *testing.T) {
 	w, active, waiting := newFullWindow()
-	releaseAfterLatency(w, active[:1], minCommitLatency)
+	releaseAfterLatency(w, active[:1], minTargetLatency/maxGrowthFactor)
 	require.Equal(t, "hasSlot of the oldest call", waiting[0].hasSlot, true)
 	w.Release(active[1], testTime)
 	require.Equal(t, "hasSlot of the newest call", waiting[len(waiting)-1].hasSlot, true)

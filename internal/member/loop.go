@@ -169,6 +169,9 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 		l.nextStatusAt = now.Monotonic + statusInterval
 		m.publishStatus(r.Status())
 	}
+	if progress, last := r.GetProgress(), m.progress.Load(); last == nil || *last != progress {
+		m.progress.Store(new(progress))
+	}
 	next := r.Deadline()
 	if next > now.Monotonic && next != l.deadline {
 		l.deadline = next

@@ -156,6 +156,7 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 	if built.HasBacklog {
 		o.busyUntil = o.now + busyDuration
 	}
+	o.observeProgress(held.message.Height, selection.IsFull(), built.HasBacklog)
 	o.view.builder = builderState{
 		height: held.message.Height, hasBacklog: built.HasBacklog, isFull: built.IsFull,
 		hasDeferredRejoin: selection.HasDeferredRejoin, hasDeferredRedemption: selection.HasDeferredRedemption,

@@ -42,6 +42,8 @@ type heldManifest struct {
 	offers []offer
 	// certifiedAt is when the origin's own QC arrived, or 0. The leader is timed from then on.
 	certifiedAt time.Duration
+	// announcedAt is that arrival too, but no reminder moves it.
+	announcedAt time.Duration
 	isForwarded bool
 }
 

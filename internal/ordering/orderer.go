@@ -106,6 +106,7 @@ type Orderer struct {
 	replies       [certificate.MaxMemberCount]budget
 	commitLatency time.Duration
 	busyUntil     time.Duration
+	progress      progressState
 	jobs          jobState
 	failure       error
 }
@@ -150,6 +151,7 @@ func (o *Orderer) StartView() {
 	o.readClock()
 	id := wire.ViewID{Epoch: o.core.Epoch(), View: o.core.View()}
 	previous := o.view
+	o.progress.inheritedSince = o.findPendingSince()
 	isNewEpoch := previous == nil || previous.id.Epoch != id.Epoch
 	inline := o.config.Pool.StartView(isNewEpoch)
 	o.view = &viewState{id: id, startedAt: o.now, isStartObserved: o.core.IsVoting() && o.core.HighestQC() == nil}

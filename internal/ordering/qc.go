@@ -19,7 +19,7 @@ func (o *Orderer) receiveManifestQC(from certificate.MemberID, qc *wire.Manifest
 		return
 	}
 	if from == qc.Origin && held.certifiedAt == 0 {
-		held.certifiedAt = max(o.now, 1)
+		held.certifiedAt, held.announcedAt = max(o.now, 1), o.now
 	}
 	if from == o.config.Self {
 		held.qc = qc

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/ordering"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -63,6 +64,9 @@ type Status struct {
 
 // Leader returns the leader of the current view.
 func (r *Replica) Leader() certificate.MemberID { return r.core.Leader() }
+
+// GetProgress returns the progress of the council as of the last event. It is cheap enough for every turn.
+func (r *Replica) GetProgress() ordering.Progress { return r.orderer.GetProgress() }
 
 func (r *Replica) countLivePeers() int {
 	return r.peers.CountLivePeers(func(*peers.Peer) bool { return true })

@@ -42,6 +42,8 @@ type apiPort struct {
 	// jobs wait for one of apiWorkerCount workers.
 	jobs            []authenticationJob
 	busyWorkerCount int
+	// congestedStreams get a load report at the end of the stall or the overload.
+	congestedStreams []*apiStream
 }
 
 // authenticationJob is the candidates of one message.
@@ -146,10 +148,41 @@ func (a *apiPort) authenticateJobs() {
 	})
 }
 
+func (a *apiPort) isWithholding() bool {
+	return a.process.node.isByzantine && a.run.strategy.ByzantineAPI != apiServe
+}
+
+// makeLoadReport has a member that withholds requests invite a copy of every one.
+func (a *apiPort) makeLoadReport() admission.Report {
+	if a.isWithholding() {
+		return admission.Report{}
+	}
+	progress, now := a.process.replica.GetProgress(), a.process.readClocks().Monotonic
+	return a.waiters.MakeReport(admission.Load{Delay: progress.GetDelay(now), IsOverloaded: now < progress.OverloadedUntil}, a.run.getTime())
+}
+
+// watchCongestion polls until it can report the end to the congested streams.
+func (a *apiPort) watchCongestion() {
+	a.run.scheduleAfter(admission.ReportInterval, func() {
+		if a.hasEnded() {
+			return
+		}
+		if a.makeLoadReport().IsCongested() {
+			a.watchCongestion()
+			return
+		}
+		for _, stream := range a.congestedStreams {
+			stream.isCongested, stream.isReportDue = false, true
+			stream.wakeSender()
+		}
+		a.congestedStreams = nil
+	})
+}
+
 // submitInputs passes admitted inputs to the replica. A member that withholds them still answers those that others get ordered.
 func (a *apiPort) submitInputs(inputs []*state.Input) {
 	r, p := a.run, a.process
-	if len(inputs) == 0 || p.node.isByzantine && r.strategy.ByzantineAPI != apiServe {
+	if len(inputs) == 0 || a.isWithholding() {
 		return
 	}
 	for _, input := range inputs {
@@ -203,7 +236,6 @@ type apiTicket struct {
 
 func (t apiTicket) GetCall() *admission.Call  { return &t.stream.call }
 func (t apiTicket) IsAbandoned() bool         { return t.stream.client != nil && t.stream.client.isClosed }
-func (t apiTicket) GetPrincipal() string      { return t.input.Principal() }
 func (t apiTicket) GetReceiveTime() time.Time { return t.receivedAt }
 
 func (t apiTicket) answer(answer apiAnswer) {

@@ -15,8 +15,8 @@ const maxUnreadCount = 1024
 
 // streamMessage is a SubmitStreamRequest.
 type streamMessage struct {
-	submissions     []submission
-	queriesCapacity bool
+	submissions []submission
+	queriesLoad bool
 }
 
 type submission struct {
@@ -54,6 +54,8 @@ type apiStream struct {
 	// unsent holds the answers that wait for the message in progress, if isSending.
 	unsent                 []apiAnswer
 	isSending, isReportDue bool
+	// isCongested reports that the stream is in apiPort.congestedStreams.
+	isCongested bool
 }
 
 func (a *apiPort) openStream(client *clientStream) *apiStream {
@@ -133,7 +135,7 @@ func (s *apiStream) readMessage() {
 	s.spend(admission.FrameOverhead+size, func() {
 		a.runTask(cost, func() {
 			s.current, s.receivedAt = message.submissions, a.run.getTime()
-			if message.queriesCapacity && !a.waiters.IsCongested(&s.call, s.receivedAt) && !a.process.replica.Status().IsBusy {
+			if message.queriesLoad {
 				s.isReportDue = true
 				s.wakeSender()
 			}
@@ -219,9 +221,21 @@ func (s *apiStream) wakeSender() {
 	}
 }
 
+// takeLoadReport returns a report, and has another follow a congested one.
+func (s *apiStream) takeLoadReport() *bulwarkv1.LoadReport {
+	a, report := s.port, s.port.makeLoadReport()
+	if report.IsCongested() && !s.isCongested {
+		s.isCongested, a.congestedStreams = true, append(a.congestedStreams, s)
+		if len(a.congestedStreams) == 1 {
+			a.watchCongestion()
+		}
+	}
+	return bulwarkv1.NewLoadReport(report.Delay, report.IsStalled, report.IsOverloaded)
+}
+
 func (s *apiStream) sendAnswers() {
-	answers, hasSpareCapacity, cost := s.unsent, s.isReportDue, streamMessageCost
-	s.unsent, s.isReportDue, s.isSending = nil, false, len(answers) > 0 || hasSpareCapacity
+	answers, isReportDue, cost := s.unsent, s.isReportDue, streamMessageCost
+	s.unsent, s.isReportDue, s.isSending = nil, false, len(answers) > 0 || isReportDue
 	if !s.isSending {
 		return
 	}
@@ -231,13 +245,15 @@ func (s *apiStream) sendAnswers() {
 			continue
 		}
 		cost += refusalCost
-		if errors.Is(answer.err, mempool.ErrOverloaded) {
-			s.call.MarkShed(s.port.run.getTime())
-		}
+		isReportDue = isReportDue || errors.Is(answer.err, mempool.ErrOverloaded) && !s.isCongested
+	}
+	var report *bulwarkv1.LoadReport
+	if isReportDue && s.client != nil {
+		report = s.takeLoadReport()
 	}
 	s.port.runTask(cost, func() {
 		if s.client != nil {
-			s.client.receiveResponse(answers, hasSpareCapacity)
+			s.client.receiveResponse(answers, report)
 		}
 		s.sendAnswers()
 	})

@@ -143,10 +143,10 @@ func printCounters(r *livenessRun) {
 				followerBacklog = max(followerBacklog, measureBacklog(member.host))
 			}
 		}
-		fmt.Printf("%4.1fs view=%d calls=%d submissions=%d refusals=%d blocks=%d committed=%d answered=%d pings=%d queries=%d client_qcs=%d leader_pool=%d backlog: leader=%s follower=%s clients=%s\n",
+		fmt.Printf("%4.1fs view=%d calls=%d submissions=%d refusals=%d blocks=%d committed=%d answered=%d ticks=%d queries=%d client_qcs=%d leader_pool=%d backlog: leader=%s follower=%s clients=%s\n",
 			(r.now - r.startedAt).Seconds(), r.status.View, len(r.load.calls)-len(before.calls), r.load.submissionCount-before.submissionCount,
 			r.load.refusalCount-before.refusalCount, r.load.committedHeight-before.committedHeight, committedCount, answeredCount,
-			r.load.pingCount-before.pingCount, r.load.queryCount-before.queryCount, r.load.verifiedQCCount-before.verifiedQCCount,
+			r.load.tickCount-before.tickCount, r.load.queryCount-before.queryCount, r.load.verifiedQCCount-before.verifiedQCCount,
 			r.getLeader().process.replica.Status().UnorderedCount, measureBacklog(r.getLeader().host), followerBacklog, measureBacklog(r.stress.clientHosts[0]))
 	}
 }

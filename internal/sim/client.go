@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/failover"
 	"github.com/bulwark-council/bulwark/internal/state"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // lightClientCount is the number of client machines of a run with light clients.
@@ -19,8 +20,8 @@ const lightClientCount = 1000
 const (
 	// callCost covers the goroutine, the encoding and the routing of a call, without its signature.
 	callCost = 15 * time.Microsecond
-	// wakeUpCost covers a timer or a wake-up of a call, with its routing.
-	wakeUpCost = 10 * time.Microsecond
+	// tickCost covers the timer of a router, with its routing.
+	tickCost = 10 * time.Microsecond
 	// entryCost covers the inclusion proof and the decoding of an entry.
 	entryCost = 10 * time.Microsecond
 )
@@ -39,8 +40,8 @@ type client struct {
 	router  *failover.Router
 	window  failover.Window
 	lastTag uint64
-	// waitingForMember holds the calls that the next AnnounceStream wakes.
-	waitingForMember []*call
+	// timerCount identifies the timer that was set last.
+	timerCount int
 	// isConnecting is set while newClient opens the pool.
 	isConnecting bool
 	// verifiedHeights is the direct-mapped cache of a certificate.Verifier.
@@ -58,10 +59,8 @@ type call struct {
 
 	client *client
 	// route is nil once the call has ended.
-	route *failover.Call
-	// timerCount identifies the timer that was set last.
-	timerCount            int
-	isWoken, awaitsMember bool
+	route   *failover.Call
+	isWoken bool
 	// failures holds the answers that a closed stream has left.
 	failures []*failover.Attempt
 }
@@ -85,11 +84,12 @@ func (r *livenessRun) newClient(site int, members []*node) *client {
 	c.router.MarkWarm()
 	c.router.MaintainPool(connectedAt)
 	for other := range r.network.siteCount {
-		c.router.RecordConnection(formatSite(other), 2*r.network.siteDelays[site][other])
+		c.router.RecordConnection(formatSite(other), 2*r.network.siteDelays[site][other], connectedAt)
 	}
 	for _, e := range c.router.ListEndpoints() {
 		if link, _ := e.GetConnection().(*memberLink); link.stream != nil {
-			c.router.MarkReady(link.stream.route)
+			c.router.MarkReady(link.stream.route, connectedAt)
+			c.router.ReceiveMessage(link.stream.route, new(bulwarkv1.LoadReport), connectedAt)
 		}
 	}
 	c.isConnecting = false
@@ -102,22 +102,27 @@ func (c *client) NewConnection(e *failover.Endpoint, member certificate.Member) 
 	return &memberLink{client: c, route: e, member: target, delay: c.run.network.siteDelays[c.site][target.site]}
 }
 
-// AnnounceStream implements failover.Driver.
-func (c *client) AnnounceStream() {
-	for _, sent := range c.waitingForMember {
-		sent.awaitsMember = false
-		if sent.route != nil && sent.route.NeedsMember() {
-			sent.Wake()
-		}
-	}
-	c.waitingForMember = nil
-}
+// AnnounceStream implements failover.Driver. No simulated caller waits for a stream.
+func (*client) AnnounceStream() {}
 
 // ReleaseHandshakes implements failover.Driver. A simulated client is warm from its start.
 func (*client) ReleaseHandshakes() {}
 
-// MeasureElapsedTime implements failover.Driver. The router takes no simulated time.
-func (*client) MeasureElapsedTime(time.Time) time.Duration { return 0 }
+// ScheduleTick implements failover.Driver.
+func (c *client) ScheduleTick(delay time.Duration) {
+	c.timerCount++
+	timerCount := c.timerCount
+	c.run.scheduleAfter(delay, func() {
+		if c.timerCount == timerCount {
+			c.run.load.tickCount++
+			c.runTask(tickCost, func() {})
+			c.router.Tick(c.run.getTime())
+		}
+	})
+}
+
+// CancelTick implements failover.Driver.
+func (c *client) CancelTick() { c.timerCount++ }
 
 // runTask calls finish after work of the given cost.
 func (c *client) runTask(cost time.Duration, finish func()) {
@@ -137,10 +142,14 @@ func (c *client) startCall(input *state.Input) *call {
 		c.lastTag++
 		sent.route = new(failover.NewSubmission(sent, input.Principal(), c.lastTag, len(input.Bytes()), r.getTime()))
 		if r.stress != nil {
+			sent.route.SetDeadline(r.getTime().Add(sent.sentAt + r.stress.getCallTimeout() - r.now))
 			r.scheduleAt(sent.sentAt+r.stress.getCallTimeout(), sent.finish)
 		}
+		if input.Request().Urgent {
+			sent.route.MarkUrgent()
+		}
 		if input.Request().Urgent || c.window.Acquire(sent.route) {
-			sent.advance(false)
+			sent.start()
 		}
 	})
 	return sent
@@ -172,7 +181,7 @@ func (c *call) Wake() {
 			c.client.router.RecordAnswer(c.failures[0], failover.Answer{Err: errConnectionLost}, c.client.run.getTime())
 			c.failures = c.failures[1:]
 		}
-		c.advance(false)
+		c.start()
 	})
 }
 
@@ -185,41 +194,20 @@ func (c *call) FailAttempt(a *failover.Attempt, _ error) {
 	c.Wake()
 }
 
-// advance starts or continues the call, and restarts its timer.
-func (c *call) advance(isTimeout bool) {
-	if c.route == nil {
-		return
-	}
-	r, router := c.client.run, c.client.router
-	var delay time.Duration
-	if c.routedAt == 0 {
+// start routes the call, unless it is routed or has ended.
+func (c *call) start() {
+	if r := c.client.run; c.route != nil && c.routedAt == 0 {
 		c.routedAt = r.now
-		delay = router.StartCall(c.route, r.getTime())
-	} else {
-		c.client.runTask(wakeUpCost, func() {})
-		delay = router.AdvanceCall(c.route, isTimeout, r.getTime())
+		c.client.router.StartCall(c.route, r.getTime())
 	}
-	if c.route.NeedsMember() && !c.awaitsMember {
-		c.awaitsMember, c.client.waitingForMember = true, append(c.client.waitingForMember, c)
-	}
-	c.timerCount++
-	timerCount := c.timerCount
-	r.scheduleAfter(delay, func() {
-		if c.timerCount == timerCount {
-			c.advance(true)
-		}
-	})
 }
 
 func (c *call) receiveAnswer(a *failover.Attempt, answer failover.Answer) {
 	r, router := c.client.run, c.client.router
 	if _, isFinal := router.RecordAnswer(a, answer, r.getTime()); !isFinal {
-		c.Wake()
 		return
 	}
-	if answer.Err != nil {
-		router.RecordFailure(c.route, r.getTime())
-	} else {
+	if answer.Err == nil {
 		c.answeredAt, c.committedAt = r.now, cmp.Or(c.committedAt, r.now)
 		delete(r.load.waiting, c.input.Key())
 		if r.stress == nil {

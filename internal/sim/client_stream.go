@@ -7,6 +7,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/failover"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // handshakeRoundTripCount covers TCP, TLS and the first message of a stream.
@@ -50,8 +51,8 @@ func (l *memberLink) OpenStream(route *failover.Stream) failover.Sender {
 				s.fail()
 				return
 			}
-			l.client.router.MarkReady(route)
-			l.client.router.ReceiveMessage(route, false, r.getTime())
+			l.client.router.MarkReady(route, r.getTime())
+			l.client.router.ReceiveMessage(route, s.server.takeLoadReport(), r.getTime())
 			s.sendBatch()
 		})
 	}
@@ -76,20 +77,11 @@ func (l *memberLink) exchangeMessages(delay time.Duration, finish func(isAnswere
 // SendPing implements failover.Connection.
 func (l *memberLink) SendPing() {
 	c := l.client
-	c.run.load.pingCount++
 	l.exchangeMessages(0, func(isAnswered bool) { c.router.FinishPing(l.route, isAnswered, c.run.getTime()) })
 }
 
-// ScheduleLivenessCheck implements failover.Connection.
-func (l *memberLink) ScheduleLivenessCheck(delay time.Duration) {
-	c := l.client
-	c.run.scheduleAfter(delay, func() {
-		if s := l.stream; s != nil && s.server != nil && s.server.port.hasEnded() {
-			s.fail()
-		}
-		c.router.CheckLiveness(l.route, c.run.getTime())
-	})
-}
+// CloseIfSilent implements failover.Connection.
+func (*memberLink) CloseIfSilent(time.Duration) bool { return true }
 
 // DialEarly implements failover.Connection. Only reads need it.
 func (*memberLink) DialEarly() {}
@@ -123,17 +115,18 @@ func (s *clientStream) sendBatch() {
 	var message streamMessage
 	var pause time.Duration
 	s.isWoken = false
-	message.queriesCapacity, pause = c.router.TakeBatch(s.route, func(route *failover.Call) {
+	message.queriesLoad, pause = c.router.TakeBatch(s.route, func(a *failover.Attempt) {
+		route := a.GetCall()
 		sent, _ := route.GetCaller().(*call)
 		message.submissions = append(message.submissions, submission{route.GetTag(), sent.input})
 		sent.submissionCount++
 	}, r.getTime())
-	if len(message.submissions) == 0 && !message.queriesCapacity {
+	if len(message.submissions) == 0 && !message.queriesLoad {
 		r.scheduleAfter(pause, s.sendBatch)
 		return
 	}
 	r.load.submissionCount += len(message.submissions)
-	if message.queriesCapacity {
+	if message.queriesLoad {
 		r.load.queryCount++
 	}
 	c.runTask(streamMessageCost, func() {
@@ -153,7 +146,7 @@ func (s *clientStream) sendBatch() {
 }
 
 // receiveResponse takes the answers that the member sends now.
-func (s *clientStream) receiveResponse(answers []apiAnswer, hasSpareCapacity bool) {
+func (s *clientStream) receiveResponse(answers []apiAnswer, report *bulwarkv1.LoadReport) {
 	c, r := s.link.client, s.link.client.run
 	r.scheduleAfter(s.link.delay, func() {
 		c.runTask(s.measureVerification(answers), func() {
@@ -161,7 +154,7 @@ func (s *clientStream) receiveResponse(answers []apiAnswer, hasSpareCapacity boo
 				return
 			}
 			now := r.getTime()
-			c.router.ReceiveMessage(s.route, hasSpareCapacity, now)
+			c.router.ReceiveMessage(s.route, report, now)
 			attempts := make([]*failover.Attempt, len(answers))
 			for i, answer := range answers {
 				attempts[i] = c.router.ReceiveAnswer(s.route, answer.tag, now)
@@ -200,7 +193,7 @@ func (s *clientStream) measureVerification(answers []apiAnswer) time.Duration {
 func (s *clientStream) deliverAnswer(a *failover.Attempt, answer apiAnswer) {
 	r := s.link.client.run
 	sent, _ := a.GetCall().GetCaller().(*call)
-	verified := failover.Answer{Header: answer.header, Err: answer.err, IsShed: errors.Is(answer.err, mempool.ErrOverloaded)}
+	verified := failover.Answer{Err: answer.err, IsShed: errors.Is(answer.err, mempool.ErrOverloaded)}
 	switch {
 	case verified.IsShed:
 		r.load.refusalCount++

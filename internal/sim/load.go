@@ -44,7 +44,7 @@ type honestLoad struct {
 	// committedHeight is the highest that any member has committed.
 	committedHeight uint64
 	// These count what the clients have sent, their refusals for overload, and the QCs that those on a host have verified.
-	submissionCount, pingCount, queryCount, refusalCount, verifiedQCCount int
+	submissionCount, tickCount, queryCount, refusalCount, verifiedQCCount int
 	// answeredCount is the length of a prefix of calls that is answered.
 	answeredCount int
 	contexts      map[requestShape]certificate.Context

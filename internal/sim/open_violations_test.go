@@ -19,9 +19,8 @@ type openViolation struct {
 }
 
 var (
-	slowRecovery           = openViolation{ClassStability, "3s later the bound is 250ms"}
-	waitUnderOneLeader     = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
-	waitUnderCorrectLeader = openViolation{ClassCorrectLeader, "the bound for 0 Byzantine leaders"}
+	slowRecovery       = openViolation{ClassStability, "3s later the bound is 250ms"}
+	waitUnderOneLeader = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
 )
 
 // expectFailureAtSomeSeed is an expected failure of check. Any change to the members'
@@ -73,9 +72,7 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"withheld-call-beside-a-flood": waitUnderCorrectLeader,
-		"withheld-call-beside-padding": waitUnderOneLeader,
-		"principal-above-its-share":    waitUnderOneLeader,
+		"principal-above-its-share": waitUnderOneLeader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -102,8 +102,8 @@ type Council struct {
 }
 
 type queuedInput struct {
-	input *state.Input
-	dueAt time.Time
+	input           *state.Input
+	queuedAt, dueAt time.Time
 }
 
 // Run calls test with a council under a simulated clock.
@@ -293,7 +293,7 @@ func (c *Council) Enqueue(input *state.Input) error {
 	if capacity := c.Capacity.Load(); capacity > 0 {
 		c.busyUntil = now.Add(queueDelay + time.Second/time.Duration(capacity))
 	}
-	c.queue = append(c.queue, queuedInput{input, now.Add(queueDelay + commitDelay + time.Duration(c.ExtraCommitDelay.Load()))})
+	c.queue = append(c.queue, queuedInput{input, now, now.Add(queueDelay + commitDelay + time.Duration(c.ExtraCommitDelay.Load()))})
 	return nil
 }
 
@@ -315,7 +315,7 @@ func (c *Council) commitBlock() {
 	}
 	layer, entries := c.machine.Build(nil, state.BlockContext{Epoch: parent.ChildEpoch(), Time: parent.Time.Add(interval), FirstIndex: parent.LogSize}, inputs)
 	for _, input := range slices.Backward(layer.Deferred()) {
-		c.queue = slices.Insert(c.queue, 0, queuedInput{input: input})
+		c.queue = slices.Insert(c.queue, 0, queuedInput{input: input, queuedAt: time.Now()})
 	}
 	block := c.chain.Append(interval, entries...)
 	block.Header.Proposer = certificate.MemberID(c.Leader.Load())

@@ -3,6 +3,7 @@ package apitest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
@@ -36,7 +38,7 @@ type Fault struct {
 	DropsRequests bool
 	// CensoredPrincipal is DropsRequests for one principal.
 	CensoredPrincipal string
-	// ShedPrincipal is refused for overload.
+	// ShedPrincipal is refused for its own backlog.
 	ShedPrincipal string
 	// ReplaysOldHeader opens each stream with the council's first header, and then stays silent.
 	ReplaysOldHeader bool
@@ -96,8 +98,11 @@ func (m *Member) Submit(inputs []*state.Input) {
 func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 	for _, input := range inputs {
 		err := fault.Refusal
-		if fault.Capacity != nil && !fault.Capacity.Allow() || isRequestOf(input, fault.ShedPrincipal) {
+		if fault.Capacity != nil && !fault.Capacity.Allow() {
 			err = mempool.ErrOverloaded
+		}
+		if isRequestOf(input, fault.ShedPrincipal) {
+			err = mempool.ErrBacklog
 		}
 		if fault.WrongIndex != 0 {
 			err = &state.OrderedError{Index: fault.WrongIndex}
@@ -125,6 +130,18 @@ func (m *Member) Status() replica.Status {
 		status.State = wire.StateSyncing
 	}
 	return status
+}
+
+// GetLoad implements api.Backend. The blocks are full while the queue holds half of maxQueueDelay, and for a member that sheds everything.
+func (m *Member) GetLoad() admission.Load {
+	c := m.council
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	load := admission.Load{IsOverloaded: errors.Is(m.getFault().Refusal, mempool.ErrOverloaded) || time.Until(c.busyUntil) > maxQueueDelay/2}
+	if len(c.queue) > 0 {
+		load.Delay = time.Since(c.queue[0].queuedAt)
+	}
+	return load
 }
 
 // GetTimes implements api.Backend.

@@ -389,8 +389,10 @@ type SubmitStreamRequest struct {
 	MembershipSequence uint64 `protobuf:"varint,2,opt,name=membership_sequence,json=membershipSequence,proto3" json:"membership_sequence,omitempty"`
 	// Asks for a response with has_spare_capacity. A member without any sends none.
 	QueriesCapacity bool `protobuf:"varint,3,opt,name=queries_capacity,json=queriesCapacity,proto3" json:"queries_capacity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for a response with load_report.
+	QueriesLoad   bool `protobuf:"varint,4,opt,name=queries_load,json=queriesLoad,proto3" json:"queries_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -440,6 +442,13 @@ func (x *SubmitStreamRequest) GetMembershipSequence() uint64 {
 func (x *SubmitStreamRequest) GetQueriesCapacity() bool {
 	if x != nil {
 		return x.QueriesCapacity
+	}
+	return false
+}
+
+func (x *SubmitStreamRequest) GetQueriesLoad() bool {
+	if x != nil {
+		return x.QueriesLoad
 	}
 	return false
 }
@@ -507,11 +516,13 @@ type SubmitStreamResponse struct {
 	CertifiedHeader []byte           `protobuf:"bytes,2,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
 	Entries         []*ProvenEntry   `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	Refusals        []*TaggedRefusal `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	// The member has lately refused nothing for overload, and no submission has waited
-	// long at it. It accepts copies of the requests that other members may be withholding.
+	// The blocks take all that waits, and load_report would show no overload, no stall and a delay under 500 ms.
 	HasSpareCapacity bool `protobuf:"varint,5,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in the first message, in the answer to queries_load, beside a refusal for overload, and
+	// once the stall or the overload of the last report has ended. Earlier releases never set it.
+	LoadReport    *LoadReport `protobuf:"bytes,6,opt,name=load_report,json=loadReport,proto3" json:"load_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -579,6 +590,77 @@ func (x *SubmitStreamResponse) GetHasSpareCapacity() bool {
 	return false
 }
 
+func (x *SubmitStreamResponse) GetLoadReport() *LoadReport {
+	if x != nil {
+		return x.LoadReport
+	}
+	return nil
+}
+
+// LoadReport is one member's view of the council. It is the same for every client.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A request that an honest member admitted longer ago is committed, unless its principal has a backlog or the council is overloaded.
+	DelayMs uint32 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// Requests wait, and nothing has been committed for 300 ms, or delay_ms is at least 1,000.
+	IsStalled bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// The requests of many principals exceed the capacity of the council or of this member.
+	IsOverloaded  bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LoadReport) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *LoadReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *LoadReport) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
+}
+
 // ProvenEntry is the entry logged under a submission's principal and ID. If it
 // holds other content than the submission, it proves a conflict.
 type ProvenEntry struct {
@@ -594,7 +676,7 @@ type ProvenEntry struct {
 
 func (x *ProvenEntry) Reset() {
 	*x = ProvenEntry{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	mi := &file_bulwark_v1_council_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +688,7 @@ func (x *ProvenEntry) String() string {
 func (*ProvenEntry) ProtoMessage() {}
 
 func (x *ProvenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	mi := &file_bulwark_v1_council_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +701,7 @@ func (x *ProvenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEntry.ProtoReflect.Descriptor instead.
 func (*ProvenEntry) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{7}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProvenEntry) GetTag() uint64 {
@@ -660,7 +742,7 @@ type TaggedRefusal struct {
 
 func (x *TaggedRefusal) Reset() {
 	*x = TaggedRefusal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[8]
+	mi := &file_bulwark_v1_council_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +754,7 @@ func (x *TaggedRefusal) String() string {
 func (*TaggedRefusal) ProtoMessage() {}
 
 func (x *TaggedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[8]
+	mi := &file_bulwark_v1_council_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +767,7 @@ func (x *TaggedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaggedRefusal.ProtoReflect.Descriptor instead.
 func (*TaggedRefusal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{8}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaggedRefusal) GetTag() uint64 {
@@ -714,7 +796,7 @@ type GetCouncilRequest struct {
 
 func (x *GetCouncilRequest) Reset() {
 	*x = GetCouncilRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[9]
+	mi := &file_bulwark_v1_council_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +808,7 @@ func (x *GetCouncilRequest) String() string {
 func (*GetCouncilRequest) ProtoMessage() {}
 
 func (x *GetCouncilRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[9]
+	mi := &file_bulwark_v1_council_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +821,7 @@ func (x *GetCouncilRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCouncilRequest.ProtoReflect.Descriptor instead.
 func (*GetCouncilRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{9}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCouncilRequest) GetMembershipSequence() uint64 {
@@ -777,7 +859,7 @@ type GetCouncilResponse struct {
 
 func (x *GetCouncilResponse) Reset() {
 	*x = GetCouncilResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[10]
+	mi := &file_bulwark_v1_council_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +871,7 @@ func (x *GetCouncilResponse) String() string {
 func (*GetCouncilResponse) ProtoMessage() {}
 
 func (x *GetCouncilResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[10]
+	mi := &file_bulwark_v1_council_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +884,7 @@ func (x *GetCouncilResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCouncilResponse.ProtoReflect.Descriptor instead.
 func (*GetCouncilResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{10}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetCouncilResponse) GetTransitions() [][]byte {
@@ -869,7 +951,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[11]
+	mi := &file_bulwark_v1_council_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +963,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[11]
+	mi := &file_bulwark_v1_council_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +976,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{11}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequest) GetPrincipal() string {
@@ -935,7 +1017,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[12]
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1029,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[12]
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1042,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{12}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetResponse) GetCertificate() []byte {
@@ -995,7 +1077,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1089,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1102,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHistoryRequest) GetIndexes() []uint64 {
@@ -1070,7 +1152,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1164,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1177,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHistoryResponse) GetCertificates() [][]byte {
@@ -1172,7 +1254,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1266,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1279,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetIsReadable() bool {
@@ -1331,7 +1413,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1425,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1438,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cause) GetReason() uint32 {
@@ -1411,7 +1493,7 @@ type Requirement struct {
 
 func (x *Requirement) Reset() {
 	*x = Requirement{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1505,7 @@ func (x *Requirement) String() string {
 func (*Requirement) ProtoMessage() {}
 
 func (x *Requirement) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1518,7 @@ func (x *Requirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
 func (*Requirement) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Requirement) GetRole() string {
@@ -1467,7 +1549,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1561,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1574,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveRequest) GetIndex() uint64 {
@@ -1526,7 +1608,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1620,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1633,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveResponse) GetCertificate() []byte {
@@ -1576,7 +1658,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1670,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1683,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
 }
 
 type GetStatusResponse struct {
@@ -1661,7 +1743,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1755,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1768,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatusResponse) GetMemberId() uint32 {
@@ -1937,7 +2019,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2031,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2044,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetIdentityRequest) GetOmitRoles() bool {
@@ -1987,7 +2069,7 @@ type GetIdentityResponse struct {
 
 func (x *GetIdentityResponse) Reset() {
 	*x = GetIdentityResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2081,7 @@ func (x *GetIdentityResponse) String() string {
 func (*GetIdentityResponse) ProtoMessage() {}
 
 func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2094,7 @@ func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityResponse.ProtoReflect.Descriptor instead.
 func (*GetIdentityResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetIdentityResponse) GetPrincipal() string {
@@ -2057,7 +2139,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2151,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2164,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPendingRequest) GetStartIndex() uint64 {
@@ -2118,7 +2200,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2212,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2225,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPendingResponse) GetCertificates() [][]byte {
@@ -2169,7 +2251,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2263,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2276,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -2214,7 +2296,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2308,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2321,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2276,7 +2358,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2370,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2383,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2353,7 +2435,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2447,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2460,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2410,7 +2492,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2504,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2517,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2475,7 +2557,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2569,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2582,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2532,7 +2614,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2626,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2639,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 type GetPolicyResponse struct {
@@ -2586,7 +2668,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2680,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2693,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2703,7 +2785,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2797,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2810,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2757,7 +2839,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2851,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2864,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -2820,7 +2902,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2914,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2927,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Principal) GetName() string {
@@ -2915,7 +2997,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3009,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3022,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Period) GetStartsAtUs() int64 {
@@ -2967,7 +3049,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3061,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3074,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RoleGrant) GetRole() string {
@@ -3028,7 +3110,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3122,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3135,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3110,7 +3192,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3204,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3217,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3164,7 +3246,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3258,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3271,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3222,7 +3304,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3316,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3329,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListOperationsRequest) GetStartName() string {
@@ -3290,7 +3372,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3384,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3397,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
@@ -3346,7 +3428,7 @@ type ActiveOperation struct {
 
 func (x *ActiveOperation) Reset() {
 	*x = ActiveOperation{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3440,7 @@ func (x *ActiveOperation) String() string {
 func (*ActiveOperation) ProtoMessage() {}
 
 func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3453,7 @@ func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
 func (*ActiveOperation) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ActiveOperation) GetResource() string {
@@ -3413,7 +3495,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3507,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3520,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Resource) GetName() string {
@@ -3481,7 +3563,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3575,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3588,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3578,7 +3660,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3672,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3685,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3642,21 +3724,30 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x10omit_transitions\x18\x02 \x01(\bR\x0fomitTransitions\"a\n" +
 	"\x0eSubmitResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xab\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xce\x01\n" +
 	"\x13SubmitStreamRequest\x128\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x16.bulwark.v1.SubmissionR\vsubmissions\x12/\n" +
 	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12)\n" +
-	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\"8\n" +
+	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\x12!\n" +
+	"\fqueries_load\x18\x04 \x01(\bR\vqueriesLoad\"8\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xfb\x01\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xb4\x02\n" +
 	"\x14SubmitStreamResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.bulwark.v1.ProvenEntryR\aentries\x125\n" +
 	"\brefusals\x18\x04 \x03(\v2\x19.bulwark.v1.TaggedRefusalR\brefusals\x12,\n" +
-	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\"a\n" +
+	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\x127\n" +
+	"\vload_report\x18\x06 \x01(\v2\x16.bulwark.v1.LoadReportR\n" +
+	"loadReport\"k\n" +
+	"\n" +
+	"LoadReport\x12\x19\n" +
+	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x02 \x01(\bR\tisStalled\x12#\n" +
+	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\"a\n" +
 	"\vProvenEntry\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -3974,7 +4065,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -3984,114 +4075,116 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*SubmitStreamRequest)(nil),    // 5: bulwark.v1.SubmitStreamRequest
 	(*Submission)(nil),             // 6: bulwark.v1.Submission
 	(*SubmitStreamResponse)(nil),   // 7: bulwark.v1.SubmitStreamResponse
-	(*ProvenEntry)(nil),            // 8: bulwark.v1.ProvenEntry
-	(*TaggedRefusal)(nil),          // 9: bulwark.v1.TaggedRefusal
-	(*GetCouncilRequest)(nil),      // 10: bulwark.v1.GetCouncilRequest
-	(*GetCouncilResponse)(nil),     // 11: bulwark.v1.GetCouncilResponse
-	(*GetRequest)(nil),             // 12: bulwark.v1.GetRequest
-	(*GetResponse)(nil),            // 13: bulwark.v1.GetResponse
-	(*GetHistoryRequest)(nil),      // 14: bulwark.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 15: bulwark.v1.GetHistoryResponse
-	(*Progress)(nil),               // 16: bulwark.v1.Progress
-	(*Cause)(nil),                  // 17: bulwark.v1.Cause
-	(*Requirement)(nil),            // 18: bulwark.v1.Requirement
-	(*ProveRequest)(nil),           // 19: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 20: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 21: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 22: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 23: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 24: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 25: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 26: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 27: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 28: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),      // 29: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 30: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),          // 31: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 32: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 33: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 34: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 35: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 36: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 37: bulwark.v1.Principal
-	(*Period)(nil),                 // 38: bulwark.v1.Period
-	(*RoleGrant)(nil),              // 39: bulwark.v1.RoleGrant
-	(*PrincipalKey)(nil),           // 40: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 41: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 42: bulwark.v1.ListResourcesResponse
-	(*ListOperationsRequest)(nil),  // 43: bulwark.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil), // 44: bulwark.v1.ListOperationsResponse
-	(*ActiveOperation)(nil),        // 45: bulwark.v1.ActiveOperation
-	(*Resource)(nil),               // 46: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 47: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 48: bulwark.v1.SearchResponse
-	nil,                            // 49: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 50: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*LoadReport)(nil),             // 8: bulwark.v1.LoadReport
+	(*ProvenEntry)(nil),            // 9: bulwark.v1.ProvenEntry
+	(*TaggedRefusal)(nil),          // 10: bulwark.v1.TaggedRefusal
+	(*GetCouncilRequest)(nil),      // 11: bulwark.v1.GetCouncilRequest
+	(*GetCouncilResponse)(nil),     // 12: bulwark.v1.GetCouncilResponse
+	(*GetRequest)(nil),             // 13: bulwark.v1.GetRequest
+	(*GetResponse)(nil),            // 14: bulwark.v1.GetResponse
+	(*GetHistoryRequest)(nil),      // 15: bulwark.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 16: bulwark.v1.GetHistoryResponse
+	(*Progress)(nil),               // 17: bulwark.v1.Progress
+	(*Cause)(nil),                  // 18: bulwark.v1.Cause
+	(*Requirement)(nil),            // 19: bulwark.v1.Requirement
+	(*ProveRequest)(nil),           // 20: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),          // 21: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),       // 22: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 23: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),     // 24: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),    // 25: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),     // 26: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),    // 27: bulwark.v1.ListPendingResponse
+	(*ListEvidenceRequest)(nil),    // 28: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),   // 29: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),      // 30: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 31: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),          // 32: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),         // 33: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),       // 34: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),      // 35: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),  // 36: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil), // 37: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),              // 38: bulwark.v1.Principal
+	(*Period)(nil),                 // 39: bulwark.v1.Period
+	(*RoleGrant)(nil),              // 40: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),           // 41: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),   // 42: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 43: bulwark.v1.ListResourcesResponse
+	(*ListOperationsRequest)(nil),  // 44: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil), // 45: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),        // 46: bulwark.v1.ActiveOperation
+	(*Resource)(nil),               // 47: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 48: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 49: bulwark.v1.SearchResponse
+	nil,                            // 50: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 51: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
 	2,  // 1: bulwark.v1.SubmitResponse.summary:type_name -> bulwark.v1.Summary
 	6,  // 2: bulwark.v1.SubmitStreamRequest.submissions:type_name -> bulwark.v1.Submission
-	8,  // 3: bulwark.v1.SubmitStreamResponse.entries:type_name -> bulwark.v1.ProvenEntry
-	9,  // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
-	1,  // 5: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
-	2,  // 6: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
-	16, // 7: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
-	18, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
-	17, // 9: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
-	17, // 10: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
-	2,  // 11: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	49, // 12: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	50, // 13: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	37, // 14: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	40, // 15: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	38, // 16: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
-	39, // 17: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
-	38, // 18: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
-	38, // 19: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	46, // 20: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	45, // 21: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
-	3,  // 22: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 23: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 24: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	10, // 25: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 26: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 27: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	19, // 28: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	21, // 29: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	23, // 30: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	25, // 31: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	27, // 32: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	29, // 33: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	31, // 34: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	33, // 35: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	35, // 36: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	41, // 37: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	43, // 38: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
-	47, // 39: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 40: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 41: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 42: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	11, // 43: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 44: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 45: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	20, // 46: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	22, // 47: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	24, // 48: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	26, // 49: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	28, // 50: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	30, // 51: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	32, // 52: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	34, // 53: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	36, // 54: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	42, // 55: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	44, // 56: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
-	48, // 57: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 3: bulwark.v1.SubmitStreamResponse.entries:type_name -> bulwark.v1.ProvenEntry
+	10, // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
+	8,  // 5: bulwark.v1.SubmitStreamResponse.load_report:type_name -> bulwark.v1.LoadReport
+	1,  // 6: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
+	2,  // 7: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
+	17, // 8: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
+	19, // 9: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
+	18, // 10: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
+	18, // 11: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
+	2,  // 12: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
+	50, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	51, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	38, // 15: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	41, // 16: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	39, // 17: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	40, // 18: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	39, // 19: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	39, // 20: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	47, // 21: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	46, // 22: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	3,  // 23: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 24: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	11, // 25: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	11, // 26: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	13, // 27: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	15, // 28: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	20, // 29: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	22, // 30: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	24, // 31: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	26, // 32: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	28, // 33: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	30, // 34: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	32, // 35: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	34, // 36: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	36, // 37: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	42, // 38: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	44, // 39: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	48, // 40: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 41: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 42: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	12, // 43: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	12, // 44: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	14, // 45: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	16, // 46: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	21, // 47: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	23, // 48: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	25, // 49: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	27, // 50: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	29, // 51: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	31, // 52: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	33, // 53: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	35, // 54: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	37, // 55: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	43, // 56: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	45, // 57: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	49, // 58: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	41, // [41:59] is the sub-list for method output_type
+	23, // [23:41] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -4099,14 +4192,14 @@ func file_bulwark_v1_council_proto_init() {
 	if File_bulwark_v1_council_proto != nil {
 		return
 	}
-	file_bulwark_v1_council_proto_msgTypes[15].OneofWrappers = []any{}
+	file_bulwark_v1_council_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

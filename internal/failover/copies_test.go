@@ -1,0 +1,141 @@
+package failover
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+func TestLateCallGoesToAnotherSiteAndThenToThePool(t *testing.T) {
+	c := newTestClient(t, "a", "a", "b", "c")
+	call := c.startSubmission("engineer")
+	c.runFor(timelyLatency + stepMargin)
+	if len(call.attempts) != 2 || call.attempts[1].endpoint != c.endpoints[2] {
+		t.Fatalf("the call has %d attempts after timelyLatency, expected the first and a copy at the site b", len(call.attempts))
+	}
+	c.runFor(wholePoolAge - timelyLatency)
+	require.Equal(t, "attempts after wholePoolAge", len(call.attempts), 4)
+}
+
+func TestCopyWaitsForTheDelayThatItsMemberReports(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	c := newTestClient(t, "a", "b", "c")
+	c.setReports(&bulwarkv1.LoadReport{DelayMs: uint32(delay.Milliseconds())})
+	call := c.startSubmission("engineer")
+	c.runFor(addTolerance(delay))
+	require.Equal(t, "attempts within the delay", len(call.attempts), 1)
+	require.Equal(t, "queries within the delay", c.members[2].queryCount, 1)
+	c.runFor(stepMargin)
+	require.Equal(t, "attempts after the delay", len(call.attempts), 3)
+}
+
+func TestFalseReportsKeepNoCopyFromTheHonestMember(t *testing.T) {
+	for name, lie := range map[string]*bulwarkv1.LoadReport{
+		"stall":    {IsStalled: true},
+		"delay":    {DelayMs: math.MaxUint32},
+		"overload": {IsOverloaded: true},
+		"no load":  {},
+		"silence":  nil,
+	} {
+		c := newTestClient(t, "a", "b", "c", "d")
+		for _, m := range c.members[:3] {
+			m.loadReport = lie
+		}
+		c.startSubmission("engineer")
+		c.runFor(wholePoolAge + stepMargin)
+		require.Equal(t, name+": submissions at the honest member", c.members[3].submissionCount, 1)
+	}
+}
+
+func TestStallCausesNoCopyAndFewQueries(t *testing.T) {
+	const seconds = 10
+	c := newTestClient(t, "a", "b")
+	call := c.startSubmission("engineer")
+	for elapsed := time.Duration(0); elapsed < seconds*time.Second; elapsed += stepMargin {
+		c.setReports(&bulwarkv1.LoadReport{IsStalled: true, DelayMs: uint32(elapsed.Milliseconds())})
+		c.runFor(stepMargin)
+	}
+	if count := c.members[1].queryCount; len(call.attempts) != 1 || count > seconds/2 {
+		t.Fatalf("%d attempts and %d queries in %d s, expected 1 attempt and at most %d queries", len(call.attempts), count, seconds, seconds/2)
+	}
+	c.setReports(new(bulwarkv1.LoadReport))
+	c.ReceiveMessage(c.endpoints[1].stream, c.members[1].loadReport, c.now)
+	c.runFor(minTolerance + stepMargin)
+	require.Equal(t, "attempts after the report of the stall's end", len(call.attempts), 2)
+}
+
+// A council that is short of CPU can report a stall for as long as the load lasts.
+func TestWithheldCallIsCopiedInALastingStall(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	c.setReports(&bulwarkv1.LoadReport{IsStalled: true, DelayMs: 1500})
+	call := c.startSubmission("engineer")
+	c.runFor(1500 * time.Millisecond)
+	require.Equal(t, "attempts within the delay", len(call.attempts), 1)
+	c.runFor(2 * wholePoolAge)
+	require.Equal(t, "attempts after the delay", len(call.attempts), 2)
+}
+
+func TestOnlyUrgentCallGoesToThePoolInAnOverload(t *testing.T) {
+	c := newTestClient(t, "a", "b", "c")
+	c.setReports(&bulwarkv1.LoadReport{IsOverloaded: true})
+	ordinary, urgent := c.startSubmission("engineer"), c.startSubmission("responder")
+	urgent.MarkUrgent()
+	c.runFor(urgentCopyAge + stepMargin)
+	require.Equal(t, "attempts of the ordinary call", len(ordinary.attempts), 1)
+	require.Equal(t, "attempts of the urgent call", len(urgent.attempts), 3)
+}
+
+func TestCopiesAtAFaultyMemberAreBoundedAndSharedBetweenPrincipals(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	for range 1000 {
+		c.startSubmission("flood")
+	}
+	c.runFor(900 * time.Millisecond)
+	if count := c.members[1].submissionCount; count > 2*maxInitialCopyCount {
+		t.Errorf("the member got %d copies, expected at most %d", count, 2*maxInitialCopyCount)
+	}
+	other := c.startSubmission("other")
+	c.runFor(wholePoolAge + 2*stepMargin)
+	require.Equal(t, "attempts of another principal", len(other.attempts), 2)
+}
+
+func TestShedBacklogCostsFewTicksAndRetries(t *testing.T) {
+	const callCount, seconds = 20_000, 10
+	c := newTestClient(t, "a", "b")
+	c.setReports(&bulwarkv1.LoadReport{IsOverloaded: true})
+	for range callCount {
+		a := c.startSubmission("flood").attempts[0]
+		c.RecordAnswer(c.ReceiveAnswer(a.endpoint.stream, a.call.tag, c.now), Answer{Err: errors.New("overloaded"), IsShed: true}, c.now)
+	}
+	c.runFor(seconds * time.Second)
+	if limit := int(seconds * time.Second / (callCount * tickPausePerCall)); c.tickCount > limit {
+		t.Errorf("%d ticks, expected at most %d", c.tickCount, limit)
+	}
+	if count := c.countSubmissions(); count < 2 || count > seconds {
+		t.Errorf("%d retries in %d s, expected at least 2 and at most one a second", count, seconds)
+	}
+}
+
+// A second answer could complete the call after the first had ended it.
+func TestCallWithAnUnverifiedAnswerIsNotSentAgain(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	call := c.startSubmission("engineer")
+	c.runFor(time.Millisecond)
+	c.ReceiveAnswer(call.attempts[0].endpoint.stream, call.tag, c.now)
+	c.runFor(3 * maxBackoff)
+	require.Equal(t, "submissions", c.countSubmissions(), 1)
+}
+
+func TestOnlyOneCopyGoesWithoutAReport(t *testing.T) {
+	c := newTestClient(t, "a", "b", "c")
+	c.setReports(&bulwarkv1.LoadReport{DelayMs: 400})
+	c.runFor(unreportedCopyInterval)
+	first, second := c.startSubmission("engineer"), c.startSubmission("engineer")
+	c.runFor(2 * wholePoolAge)
+	require.Equal(t, "attempts of the first call", len(first.attempts), 2)
+	require.Equal(t, "attempts of the second call", len(second.attempts), 1)
+}

@@ -1,0 +1,100 @@
+package failover
+
+import (
+	"maps"
+	"time"
+
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+const (
+	// A call may exceed a member's delay by minTolerance and a quarter of that delay, up to timelyLatency.
+	minTolerance = 20 * time.Millisecond
+	// maxReportedDelay bounds what a faulty member's report can add to a time.
+	maxReportedDelay = time.Minute
+)
+
+// report is what a member has said about the council, on its current stream.
+type report struct {
+	delay                   time.Duration
+	isStalled, isOverloaded bool
+	// receivedAt is zero for a member of an earlier release, which sends no reports.
+	receivedAt time.Time
+	// horizon is the time before which a request must have reached an honest member to be committed by now.
+	horizon time.Time
+	// queriedAt is the time of the last query.
+	queriedAt time.Time
+}
+
+// isCongested reports that the member will send its next report unasked.
+func (p *report) isCongested() bool { return p.isStalled || p.isOverloaded }
+
+func (e *Endpoint) isOverloaded() bool { return e.stream != nil && e.stream.report.isOverloaded }
+
+// addTolerance returns the age at which a call is overdue, if the council has the given delay.
+func addTolerance(delay time.Duration) time.Duration {
+	return delay + min(minTolerance+delay/4, timelyLatency)
+}
+
+// recordReport dates the answer to a query from the time of the query. So a client that is short of CPU does not take its own delay for a member's.
+func (r *Router) recordReport(e *Endpoint, received *bulwarkv1.LoadReport, now time.Time) {
+	p := &e.stream.report
+	if p.isOverloaded || received.GetIsOverloaded() {
+		e.overloadedAt = now
+	}
+	if p.isOverloaded && !received.GetIsOverloaded() {
+		r.trials.failureCount = min(r.trials.failureCount, 1)
+		e.stream.heldUntil = time.Time{}
+		e.stream.sender.Wake()
+	}
+	p.delay = min(time.Duration(received.GetDelayMs())*time.Millisecond, maxReportedDelay)
+	p.isStalled, p.isOverloaded, p.receivedAt = received.GetIsStalled(), received.GetIsOverloaded(), now
+	if !e.probedAt.IsZero() {
+		p.horizon = selectLaterTime(p.horizon, e.probedAt.Add(r.getRoundTrip(e.member.Site)/2-addTolerance(p.delay)))
+	}
+}
+
+// getExpectedDelay returns the delay that e would probably report now.
+func (r *Router) getExpectedDelay(e *Endpoint, now time.Time) time.Duration {
+	p := &e.stream.report
+	switch {
+	case now.Sub(p.receivedAt) > scoreMemory:
+		return 0
+	case r.timelyAt.After(p.receivedAt) && p.delay >= timelyLatency:
+		return 0
+	}
+	return p.delay
+}
+
+// queryLoad asks e for a report at queryAt, or as soon after it as the last query allows. It returns the time at which to call it again, or zero.
+func (r *Router) queryLoad(e *Endpoint, queryAt, now time.Time) time.Time {
+	p := &e.stream.report
+	if !e.probedAt.IsZero() { // the answer causes a tick
+		return time.Time{}
+	}
+	if queryAt = selectLaterTime(queryAt, p.queriedAt.Add(addTolerance(p.delay)-p.delay)); now.Before(queryAt) {
+		return queryAt
+	}
+	e.sendProbe(now)
+	return time.Time{}
+}
+
+// refusalHistory is what the client has learned about a member's admission.
+type refusalHistory struct {
+	// overloadedAt is the last time at which the member was overloaded, by its reports.
+	overloadedAt time.Time
+	// refusedAt has the last refusal for overload of each principal, for about scoreMemory.
+	refusedAt map[string]time.Time
+	prunedAt  time.Time
+}
+
+func (h *refusalHistory) recordRefusal(principal string, now time.Time) {
+	if h.refusedAt == nil {
+		h.refusedAt = map[string]time.Time{}
+	}
+	if now.Sub(h.prunedAt) > scoreMemory {
+		h.prunedAt = now
+		maps.DeleteFunc(h.refusedAt, func(_ string, refusedAt time.Time) bool { return now.Sub(refusedAt) > scoreMemory })
+	}
+	h.refusedAt[principal] = now
+}

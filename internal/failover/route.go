@@ -1,0 +1,147 @@
+package failover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// readTimeout is the time after which a read is overdue. It allows for a handshake, since a read may go beyond the pool.
+	readTimeout = 2 * timelyLatency
+	// withheldReadFactor is the multiple of the timeout after which a read is overdue even at a member that answers others.
+	withheldReadFactor = 3
+)
+
+// routeCall keeps as many attempts running as call needs answers, at members that it has not tried, or else again at
+// those that it has. It returns the time at which that number may change, or zero.
+func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
+	if call.isWaitingForInvitation() {
+		return time.Time{}
+	}
+	missingCount, dueAt := r.countMissingAttempts(call, now)
+	for ; missingCount > 0 && !r.isClosed; missingCount-- {
+		if e := r.chooseEndpoint(call, now); e != nil {
+			r.sendAttempt(call, e, now)
+		} else if !r.repeatAttempt(call, now) {
+			r.unroutedAt = now
+			return selectEarlierTime(dueAt, now.Add(timelyLatency))
+		}
+	}
+	return dueAt
+}
+
+// isWaitingForInvitation reports that a member has refused the call for overload, and no later attempt has got a claim.
+// Moving it to the next member would take a flood through the whole council.
+func (c *Call) isWaitingForInvitation() bool {
+	return c.wasShed() && !slices.ContainsFunc(c.attempts, func(a *Attempt) bool { return a.claimed.Claim != ClaimNothing && !a.sentAt.Before(c.shedAt) })
+}
+
+// countMissingAttempts does not depend on attempts at frozen members, nor on up to f overdue ones of a read,
+// since f members may withhold it. An overdue attempt counts twice, so that three rounds get past ten such members.
+func (r *Router) countMissingAttempts(call *Call, now time.Time) (missingCount int, dueAt time.Time) {
+	missingCount = 1
+	if call.needsAgreement() {
+		missingCount = r.countRequiredClaims(call) - call.agreedCount
+	}
+	overdueCount := 0
+	for _, a := range call.attempts {
+		if a.isFinished || !a.isAnswered && a.endpoint.isFrozen {
+			continue
+		}
+		missingCount--
+		if call.isSubmission() || a.isAnswered {
+			continue
+		}
+		if overdueAt := a.getOverdueTime(); now.Before(overdueAt) {
+			dueAt = selectEarlierTime(dueAt, overdueAt)
+		} else {
+			overdueCount++
+		}
+	}
+	return missingCount + min(2*overdueCount, r.membership.FaultLimit()), dueAt
+}
+
+// getOverdueTime allows a read more time while its member answers other reads, and no other member has answered this one.
+func (a *Attempt) getOverdueTime() time.Time {
+	timeout := max(a.call.plan.HedgeDelay, readTimeout)
+	if a.call.agreedCount > 0 {
+		return a.sentAt.Add(timeout)
+	}
+	return selectEarlierTime(selectLaterTime(a.sentAt, a.endpoint.readAt).Add(timeout), a.sentAt.Add(withheldReadFactor*timeout))
+}
+
+// countRequiredClaims returns the size at which the largest group of equal claims ends call.
+func (r *Router) countRequiredClaims(call *Call) int {
+	return r.countRequiredMembers(call.agreedClaim.NeedsQuorum() || call.plan.ExpectsAbsence && call.agreedCount == 0)
+}
+
+// countRequiredMembers falls back to CountRequiredAgreement if Config.Members has no quorum.
+func (r *Router) countRequiredMembers(needsQuorum bool) int {
+	if quorumSize := r.membership.QuorumSize(); needsQuorum && len(r.endpoints) >= quorumSize {
+		return quorumSize
+	}
+	return r.CountRequiredAgreement()
+}
+
+// canAsk reports whether e may take an attempt now.
+func (r *Router) canAsk(e *Endpoint, now time.Time) bool {
+	return !e.isFrozen && (e.stream != nil || !now.Before(e.retryAt)) && !r.isAwaitingDistance(e, now)
+}
+
+// chooseEndpoint returns the best member that call has not tried, or nil.
+func (r *Router) chooseEndpoint(call *Call, now time.Time) (best *Endpoint) {
+	if e := r.findUntestedMember(now); e != nil && call.isSubmission() && len(call.attempts) == 0 {
+		return e
+	}
+	if e := r.preferred; e != nil && e.stream != nil && call.findAttempt(e) == nil && r.canAsk(e, now) {
+		return e
+	}
+	var bestRank int
+	var bestScore time.Duration
+	for _, e := range r.endpoints {
+		if !r.canAsk(e, now) || call.findAttempt(e) != nil {
+			continue
+		}
+		rank, score := 0, r.computeScore(e, now)
+		switch {
+		case call.needsAgreement(): // the pool, and then the nearest members
+			if !call.isSubmission() && !e.IsReady() && now.Sub(e.readAt) < IdleTimeout {
+				score -= timelyLatency / 2 // it needs no handshake, but its connection should become idle
+			}
+		case !e.isPooled && !e.IsReady():
+			if call.isSubmission() {
+				continue
+			}
+			rank = 1
+		case call.hasTriedSite(e.member.Site):
+			score += timelyLatency
+		}
+		if best == nil || cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(score, bestScore)) < 0 {
+			best, bestRank, bestScore = e, rank, score
+		}
+	}
+	return best
+}
+
+// repeatAttempt asks again the member whose answer is oldest, within its window for repetitions. It reports false if none is due.
+func (r *Router) repeatAttempt(call *Call, now time.Time) bool {
+	var oldest *Attempt
+	for _, a := range call.attempts {
+		e := a.endpoint
+		isDue := a.isFinished && !now.Before(a.getRepeatTime()) && !e.isRemoved && r.canAsk(e, now) && e.repeats.hasRoom(call.principal, 1, now)
+		if isDue && (oldest == nil || a.sentAt.Before(oldest.sentAt)) {
+			oldest = a
+		}
+	}
+	if oldest == nil {
+		return false
+	}
+	oldest.endpoint.repeats.admit(r.sendAttempt(call, oldest.endpoint, now), now)
+	return true
+}
+
+// getRepeatTime returns the time from which a member that has answered may be asked again.
+func (a *Attempt) getRepeatTime() time.Time {
+	return a.sentAt.Add(computeBackoff(readTimeout, a.repeatCount))
+}

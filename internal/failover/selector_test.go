@@ -1,0 +1,59 @@
+package failover
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSwitchingRule(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prepare       func(r *Router, e []*Endpoint)
+		expectedIndex int
+	}{
+		"nearest":             {func(*Router, []*Endpoint) {}, 0},
+		"within the margin":   {func(r *Router, e []*Endpoint) { r.selector.preferred = e[2] }, 2},
+		"connecting":          {func(_ *Router, e []*Endpoint) { e[0].stream.isReady = false }, 1},
+		"site with a penalty": {func(_ *Router, e []*Endpoint) { e[0].penalize(testTime) }, 2},
+		"site with a suspect": {func(r *Router, e []*Endpoint) { r.suspect(e[0], testTime) }, 2},
+		"penalties for all": {func(_ *Router, e []*Endpoint) {
+			for i := range e {
+				e[i].penalize(testTime.Add(-time.Duration(i) * time.Second))
+			}
+		}, 0},
+		"council slower for 40 s": {func(r *Router, e []*Endpoint) {
+			r.selector.preferred, r.selector.baselineAt = e[0], testTime.Add(-40*time.Second)
+			for second := -39; second <= 0; second++ {
+				r.recordLatency(e[0], 80*time.Millisecond, testTime.Add(time.Duration(second)*time.Second))
+			}
+		}, 0},
+	} {
+		r := newTestClient(t, "a", "a", "b").Router
+		testCase.prepare(r, r.endpoints)
+		r.rankMembers(testTime)
+		if r.selector.preferred != r.endpoints[testCase.expectedIndex] {
+			t.Errorf("%s: member %d is not preferred", name, testCase.expectedIndex)
+		}
+	}
+}
+
+func TestPenaltyDoublesUntilMemberBehaves(t *testing.T) {
+	var h history
+	for _, step := range []struct{ pause, expected time.Duration }{{0, 10}, {1, 20}, {1, 40}, {1, 80}, {1, 160}, {1, 300}, {299, 300}, {301, 10}} {
+		h.penalize(h.getPenaltyEnd().Add(step.pause * time.Second))
+		if h.penalty != step.expected*time.Second {
+			t.Errorf("the penalty is %s after a pause of %d s, expected %d s", h.penalty, step.pause, step.expected)
+		}
+	}
+}
+
+func TestQueueAlternatesPrincipals(t *testing.T) {
+	var q fairQueue
+	for tag, principal := range []string{"a", "a", "a", "b", "b"} {
+		q.push(&Call{principal: principal, tag: uint64(tag)})
+	}
+	for _, expected := range []uint64{0, 3, 1, 4, 2} {
+		if tag := q.pop(getFirstCall).tag; tag != expected {
+			t.Errorf("got call %d, expected %d", tag, expected)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package ordering
+
+import (
+	"math"
+	"time"
+)
+
+// Every member sees every cut and every certified manifest. So it can tell a client how long an honest
+// origin's request may have waited, even if it has no request of its own. docs/api.md has the client's rules.
+
+const (
+	// The council is overloaded for overloadDuration after overloadBlockCount full blocks in a row.
+	// A slow leader can fill one block with the requests that it has delayed, but not several. So it is after a
+	// block with a backlog at a load that ten floods cannot cause.
+	overloadBlockCount = 4
+	overloadDuration   = 500 * time.Millisecond
+	// minOverloadRate, in units a second, exceeds the load for which waits are bounded, and what ten floods add to that.
+	minOverloadRate = 3600
+	// relistDelayCount is the time, in multiples of d, in which the origins have listed their batches again in a new view.
+	relistDelayCount = 4
+)
+
+// Progress is what this member knows about the waits of all origins' inputs. Its times are monotonic.
+type Progress struct {
+	// PendingSince is about the admission of the oldest input that no committed cut has offered to a block, or math.MaxInt64.
+	PendingSince    time.Duration
+	OverloadedUntil time.Duration
+}
+
+// GetDelay returns the age of that input.
+func (p Progress) GetDelay(now time.Duration) time.Duration { return max(now-p.PendingSince, 0) }
+
+// progressState outlasts a view.
+type progressState struct {
+	// inheritedSince is Progress.PendingSince at the end of the previous view.
+	inheritedSince time.Duration
+	// fullSince is that at the last full block, which leaves inputs for the one above fullHeight.
+	fullSince       time.Duration
+	fullHeight      uint64
+	fullBlockCount  int
+	overloadedUntil time.Duration
+}
+
+// observeProgress follows the building of the block at height.
+func (o *Orderer) observeProgress(height uint64, isFull, hasBacklog bool) {
+	s := &o.progress
+	if !isFull {
+		s.fullBlockCount = 0
+	} else {
+		s.fullBlockCount++
+		s.fullSince, s.fullHeight = o.findPendingSince(), height
+	}
+	if s.fullBlockCount >= overloadBlockCount || hasBacklog && o.config.Pool.GetLightRate() > minOverloadRate {
+		s.overloadedUntil = o.now + overloadDuration
+	}
+}
+
+// GetProgress returns the progress as of the last event.
+func (o *Orderer) GetProgress() Progress {
+	return Progress{PendingSince: o.findPendingSince(), OverloadedUntil: o.progress.overloadedUntil}
+}
+
+func (o *Orderer) findPendingSince() time.Duration {
+	view, since := o.view, time.Duration(math.MaxInt64)
+	if view == nil {
+		return since
+	}
+	spreadTime := o.timing.Delay + max(minBatchInterval, o.getLoadedBatchInterval())
+	for _, origin := range view.lanes {
+		for _, held := range origin.manifests {
+			if held.certifiedAt != 0 && held.entry.Sequence > origin.committedSequence && !held.entry.IsEmpty() {
+				since = min(since, held.announcedAt-spreadTime)
+			}
+		}
+	}
+	if arrivedAt := o.FindNextArrival(); arrivedAt != 0 {
+		since = min(since, arrivedAt-o.timing.Delay)
+	}
+	if o.progress.fullHeight != 0 && o.core.Tip().Height <= o.progress.fullHeight {
+		since = min(since, o.progress.fullSince)
+	}
+	if view.timers.committedAt == 0 || since < view.startedAt+relistDelayCount*o.timing.Delay-spreadTime {
+		since = min(since, o.progress.inheritedSince)
+	}
+	return since
+}
