@@ -10,7 +10,7 @@ import (
 
 const (
 	// baseSize is what one principal may have in batches whatever the others do.
-	baseSize = 32
+	baseSize = 16
 	// maxHeavySize is the size of the live batches from which a principal adds nothing above baseSize.
 	// The rest of a manifest stays free for the others.
 	maxHeavySize = wire.MaxManifestSize / 2
@@ -80,11 +80,14 @@ func (p *Pool) MarkNamed(ids []wire.BatchID, height uint64) {
 // markOverdue finds the inputs that overdueBlockCount blocks, which end at height, have passed over.
 func (p *Pool) markOverdue(height uint64) {
 	for _, live := range p.batches {
-		if live.hasOverdue || live.namedHeight == 0 || height+1 < live.namedHeight+overdueBlockCount {
+		if live.liveCount == 0 || live.namedHeight == 0 || height+1 < live.namedHeight+overdueBlockCount {
 			continue
 		}
-		for _, held := range live.items {
-			if held.batch == live && !held.isBuilt {
+		if height >= live.namedHeight+congestedBlockCount {
+			p.MarkCongested(shareBurst)
+		}
+		for i := 0; i < len(live.items) && !live.hasOverdue; i++ {
+			if held := live.items[i]; held.batch == live && !held.isBuilt {
 				held.setOverdue(true)
 			}
 		}
@@ -269,11 +272,15 @@ func (f *batchFiller) mayAdd(next *item) bool {
 	if f.manifestSize >= maxHeavySize {
 		limit = min(limit, baseSize)
 	}
+	// A backlog waits until half of the window is free, so that it does not cause a batch for each commit.
+	if author.lastBatch != f.batch && author.size-author.inlineSize > limit {
+		limit /= 2
+	}
 	return author.batchedSize == 0 || author.batchedSize+next.size <= limit
 }
 
 func (f *batchFiller) add(next *item) {
-	next.batch = f.batch
+	next.batch, next.principal.lastBatch = f.batch, f.batch
 	f.pool.addBatchedSize(next.principal, next.size)
 	f.batch.items = append(f.batch.items, next)
 	f.batch.liveCount++

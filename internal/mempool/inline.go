@@ -12,7 +12,7 @@ import (
 // the total rate, so above inlineRate it still allows the light principals while their own rate is low.
 func (p *Pool) mayInline(now time.Duration, added *item, inlineRate float64) bool {
 	author := added.principal
-	hasBacklog := author.isThrottled(now) || author.overdueSize > 0 || author.size-author.inlineSize > baseSize/2
+	hasBacklog := author.isThrottled(now) || author.overdueSize > 0 || author.size-author.inlineSize > baseSize
 	isLoadLow := p.shares.total.rate < inlineRate || p.GetLightRate() < inlineRate/2 && author.committed.rate < minShareRate
 	return isLoadLow && !hasBacklog && p.congestion.blockedAt == 0 && added.input.Request() != nil && p.unbuiltInlineSize+added.size <= wire.MaxInlineSize
 }

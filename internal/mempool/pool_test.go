@@ -111,7 +111,7 @@ func TestInputGoesInlineOnceAndIsBatchedUnlessABlockOrdersIt(t *testing.T) {
 
 func TestPrincipalWithABacklogLeavesTheInlineRoomToOthers(t *testing.T) {
 	h := newHarness(t)
-	flood := h.submitMany(wire.MaxInlineSize+baseSize, statetest.RequestSpec{}, allowsInline)
+	flood := h.submitMany(wire.MaxInlineSize+baseSize+1, statetest.RequestSpec{}, allowsInline)
 	require.Equal(t, "the inline inputs", len(h.TakeInline()), wire.MaxInlineSize)
 	h.commit(flood[:wire.MaxInlineSize]...)
 	h.submitMany(1, statetest.RequestSpec{}, allowsInline)

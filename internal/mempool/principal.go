@@ -10,6 +10,8 @@ const (
 	// A principal adds nothing above baseSize to the batches while overdueBlockCount blocks have passed over one of its inputs.
 	// Blocks, unlike time, do not pass in a stall or under a slow leader.
 	overdueBlockCount = 3
+	// An input that congestedBlockCount blocks have passed over shows a congestion, however fast they commit. No lone burst takes that many.
+	congestedBlockCount = 32
 	// A principal is throttled for throttleDuration after it was over its share, or was refused for that.
 	throttleDuration = time.Second
 	// throttledBatchInterval separates the small batches of throttled principals, since each batch costs every member a signature.
@@ -24,6 +26,9 @@ type principal struct {
 	charge, reservedCharge int
 	// committed measures its charges from all origins, and committedHere those that this pool held.
 	committed, committedHere rateMeter
+
+	// lastBatch is the last one that took an item of the principal.
+	lastBatch *batch
 
 	throttledUntil time.Duration
 	// allowedRate is this origin's part of the principal's share, in units a second. It fills the token bucket credit, which limits a throttled principal.
@@ -96,15 +101,15 @@ func (p *Pool) shedPrincipals(now time.Duration) {
 	}
 }
 
-// getSpareWindow is what a burst may have in batches before any of it is committed. For ten floods it is about baseSize.
+// getSpareWindow is what a burst may have in batches before any of it is committed. It vanishes if several principals burst at once, as floods do.
 func (p *Pool) getSpareWindow() int {
 	burstCount := 0
 	for author := range p.queues[1].All() {
-		if author.size > baseSize {
+		if author.size > baseSize/2 {
 			burstCount++
 		}
 	}
-	return maxHeavySize / max(burstCount*burstCount, 1)
+	return maxHeavySize / max(burstCount*burstCount*burstCount, 1)
 }
 
 // DropIdlePrincipals frees the records of the principals that hold nothing and send little.

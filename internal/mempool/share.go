@@ -15,7 +15,7 @@ const (
 	// The heavyCount busiest principals share a budget, which is at least what all the others use. It brings the council to
 	// targetUtilization of its rate in the congestion. That target then grows, or in a congestion decays, by targetDriftRate a second.
 	heavyCount        = 10
-	targetUtilization = 0.6
+	targetUtilization = 0.55
 	targetDriftRate   = 0.05
 	// No share is below minShareRate units a second, so Byzantine members that make commits slow cannot throttle a principal within that.
 	minShareRate = 350
@@ -40,8 +40,13 @@ type shareMeter struct {
 	stall time.Duration
 	// Shares apply from a congestion until activeUntil, which each throttled principal extends. Otherwise a flood may use the spare capacity.
 	activeUntil time.Duration
-	// congestedLatency is the highest of MarkCongested since updatedAt.
-	congestedLatency time.Duration
+	// commits has those of the last throttleDuration.
+	commits []commitRecord
+}
+
+type commitRecord struct {
+	committedAt time.Duration
+	charge      int
 }
 
 // rateMeter is a moving average of units a second.
@@ -56,19 +61,36 @@ func (m *rateMeter) finishPeriod(elapsed time.Duration) {
 	m.periodTotal = 0
 }
 
-// MarkCongested records that a block took latency to commit, which is much longer than the network and the disks explain.
+// MarkCongested records that the last commit came latency after its cut, which is much longer than the network
+// and the disks explain. The council was then busy for all of that time, so what it has committed meanwhile shows its capacity.
 func (p *Pool) MarkCongested(latency time.Duration) {
-	p.shares.congestedLatency = max(p.shares.congestedLatency, latency)
+	meter, now, total := &p.shares, p.getNow(), 0
+	// The work on the first of those blocks may have begun at the commit before it.
+	startedAt := now - 2*latency
+	for _, commit := range meter.commits {
+		if commit.committedAt > now-latency {
+			total += commit.charge
+		} else {
+			startedAt = max(startedAt, commit.committedAt)
+		}
+	}
+	if now >= meter.activeUntil {
+		meter.capacity = 0
+	}
+	meter.capacity = max(meter.capacity, float64(total)/(now-startedAt).Seconds())
+	meter.targetRate, meter.activeUntil = targetUtilization*meter.capacity, now+throttleDuration
+	meter.stall = max(meter.stall, min(latency, maxStall))
 }
 
 // GetLightRate returns the units a second that the council commits for all but its ten busiest principals.
 func (p *Pool) GetLightRate() float64 { return p.shares.light.rate }
 
-// chargeShare takes a committed input. isLocal reports that the pool held it.
+// chargeShare takes an input of the last of shareMeter.commits. isLocal reports that the pool held it.
 func (p *Pool) chargeShare(committed *state.Ordered, isLocal bool) {
 	charge := max(committed.Cost, wire.GetUnitCount(committed.Size))
 	p.shares.debts[committed.Principal] += charge
 	p.shares.total.periodTotal += charge
+	p.shares.commits[len(p.shares.commits)-1].charge += charge
 	if author := p.principals[committed.Principal]; author != nil {
 		author.committed.periodTotal += charge
 		if isLocal {
@@ -109,18 +131,14 @@ func (p *Pool) updateShares(now time.Duration) {
 
 func (m *shareMeter) finishPeriod(now time.Duration) {
 	elapsed := now - m.updatedAt
-	drift := 1 + targetDriftRate*elapsed.Seconds()
-	m.total.finishPeriod(elapsed)
+	drift := 1 + targetDriftRate*min(elapsed, maxStall).Seconds()
+	m.capacity, m.targetRate = m.capacity/drift, m.targetRate*drift
 	if now >= m.activeUntil {
-		m.capacity, m.targetRate = 0, 0
+		m.targetRate = 0
 	}
-	if m.congestedLatency > 0 {
-		m.targetRate, m.activeUntil = 0, now+throttleDuration
-	}
-	m.capacity = max(m.total.rate, m.capacity/drift)
-	m.targetRate = max(targetUtilization*m.capacity, m.targetRate*drift)
-	m.stall = max(m.stall-elapsed, min(max(elapsed-sharePeriod, m.congestedLatency), maxStall))
-	m.updatedAt, m.congestedLatency = now, 0
+	m.total.finishPeriod(elapsed)
+	m.commits = slices.DeleteFunc(m.commits, func(commit commitRecord) bool { return commit.committedAt < now-throttleDuration })
+	m.updatedAt, m.stall = now, max(m.stall-elapsed/2, min(elapsed-sharePeriod, maxStall))
 }
 
 // computeShare returns the most that the queue serves of one principal's debt in elapsed. The heavy ones get max-min fair parts of their budget.

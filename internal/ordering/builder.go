@@ -58,8 +58,8 @@ func (c *heldCut) isParsed() bool {
 	})
 }
 
-// startParsing reports false if the member lacks a batch. Without a backlog the block will take all the new
-// inputs, so the job also verifies them. With one, only those that a selection reaches are verified.
+// startParsing reports false if the member lacks a batch. The job also verifies the new inputs that the block will
+// probably take. After a full block older ones come first, so only those that a selection reaches are verified.
 func (o *Orderer) startParsing(held *heldCut) bool {
 	var manifests []*heldManifest
 	for _, entry := range held.message.Entries {
@@ -73,7 +73,7 @@ func (o *Orderer) startParsing(held *heldCut) bool {
 		manifests = append(manifests, manifest)
 	}
 	held.parsed = parsedCut{isStarted: true, manifests: manifests}
-	job, eagerSize := &Job{cut: held, seenKeys: &o.view.seenKeys}, 0
+	job := &Job{cut: held, seenKeys: &o.view.seenKeys, forecast: state.Forecast{HasBacklog: o.view.builder.hasBacklog}}
 	for _, group := range held.message.Inline {
 		job.groups = append(job.groups, jobGroup{origin: group.Origin, inputs: group.Inputs, isEager: true})
 	}
@@ -83,9 +83,7 @@ func (o *Orderer) startParsing(held *heldCut) bool {
 				continue
 			}
 			batch.isParsing = true
-			isEager := !o.view.builder.hasBacklog && eagerSize < state.MaxBlockCost
-			job.groups = append(job.groups, jobGroup{origin: manifest.entry.Origin, inputs: batch.message.Inputs, batch: batch, isEager: isEager})
-			eagerSize += int(batch.id.Size)
+			job.groups = append(job.groups, jobGroup{origin: manifest.entry.Origin, inputs: batch.message.Inputs, batch: batch, isEager: !o.view.builder.isFull})
 		}
 	}
 	held.parsed.isFinished = len(job.groups) == 0

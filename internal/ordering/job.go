@@ -24,6 +24,7 @@ type Job struct {
 	groups   []jobGroup
 	cut      *heldCut
 	seenKeys *state.KeyFilter
+	forecast state.Forecast
 	work     state.Verification
 	// startedAt is the time of Host.StartJob.
 	startedAt time.Duration
@@ -63,7 +64,11 @@ func (j *Job) Run(machine *state.Machine) {
 		if group.isEager {
 			// A selection reaches no obsolete input, and one copy of a request at most.
 			inputs = slices.DeleteFunc(slices.Clone(inputs), func(input *state.Input) bool {
-				return !j.seenKeys.Add(input.Key()) || machine.Screen(input, j.cut.message.Time) != nil
+				if !j.forecast.HasRoom(input) || !j.seenKeys.Add(input.Key()) || machine.Screen(input, j.cut.message.Time) != nil {
+					return true
+				}
+				j.forecast.Add(input)
+				return false
 			})
 			group.workIndex, j.work.Groups = len(j.work.Groups), append(j.work.Groups, inputs)
 		}

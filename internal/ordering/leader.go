@@ -187,7 +187,8 @@ func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 func (o *Orderer) getMaxCutInterval() time.Duration { return o.timing.Late / 5 }
 
 func (o *Orderer) getCutInterval(isLone bool) time.Duration {
-	interval := max(minCutInterval, o.commitLatency/pipelineDepth)
+	// What exceeds a round trip is work, to which more blocks in flight would only add.
+	interval := max(minCutInterval, o.commitLatency/pipelineDepth, (o.commitLatency-o.timing.UsualLate/5*3/4)/2)
 	if o.timing.IsSingleSite {
 		// Without a WAN the latency is all work, to which more blocks in flight would only add.
 		interval = singleSiteCutInterval

@@ -253,15 +253,15 @@ func (o *Orderer) ObserveCommit(commit *consensus.Commit) {
 		o.commitLatency += (min(o.now-arrivedAt, 2*o.commitLatency+minCutInterval) - o.commitLatency) / 8
 	}
 	o.acceptCuts()
-	latency := o.now - commit.ArrivalTimes[len(commit.ArrivalTimes)-1]
-	if latency > o.getCongestedLatency() {
-		o.config.Pool.MarkCongested(latency)
-	}
 	// A closed window prevents full blocks, and so hides an overload. Attackers can keep it closed by slow commits, but cannot raise T.
 	if o.config.Pool.IsWindowClosed() && o.timing.Late > o.timing.UsualLate {
 		o.config.Pool.MarkFull()
 	}
 	o.config.Pool.MarkCommitted(commit.Ordered, o.core.Tip().Height)
+	// The earlier blocks may have waited for a deferred commit.
+	if o.now-commit.ArrivalTimes[len(commit.ArrivalTimes)-1] > o.getCongestedLatency() {
+		o.config.Pool.MarkCongested(o.now - commit.ArrivalTimes[0])
+	}
 	o.jobs.workTime, o.jobs.busySince = 0, o.now
 	o.view.timers.committedAt = o.now
 }

@@ -23,6 +23,8 @@ type Candidates struct {
 	IsMalformed bool
 	// runs lose the inputs at their start that no descendant of the committed state can order.
 	runs []run
+	// orderedUpTo is nil, or a block that orders all the inputs, together with its ancestors.
+	orderedUpTo *Layer
 }
 
 // run is the inputs of one key of one principal, or those of members, in the order of compareInputs.

@@ -10,30 +10,24 @@ import (
 )
 
 // Every member derives a block from its parent and its cut, in two steps. Select, in this file, takes
-// inputs from the principals in turn, by their sizes. BuildSelection then orders those that fit by their real costs.
+// inputs from the principals in turn, by their minimum costs. BuildSelection then orders those that fit by their real costs.
 // No rule here decides whether a block is valid, so the log and its replay do not depend on them. Members
 // that differ in one cannot agree on a block, so a change needs a new version of package wire.
 const (
 	// baseCharge is what each principal gets in a block before any gets more.
 	baseCharge = 16
-	// minExcessCharge is what all principals together may exceed baseCharge by. Half of their base charges
-	// replaces it if that is more. So ten principals can fill only a small block, which delays the others little.
-	minExcessCharge = MaxActionCost
-	// chargeUnitSize is the bytes for which an input is charged one unit, if that is more than its cost.
-	chargeUnitSize = 384
+	// floodCount principals with a backlog get little more than that, so they fill only a small block, which delays the others little.
+	floodCount = 10
 	// The sources of a block share sharedRunCount runs equally, and each has at least minSourceRunCount.
 	sharedRunCount    = 3 * MaxBlockCost
 	minSourceRunCount = MaxBlockCost / 4
 )
 
-func computeCharge(input *Input, cost int) int {
-	return max(cost, divideUp(len(input.encoded)+len(input.proof), chargeUnitSize))
+// getExcessLimit returns what backlogCount principals together may exceed baseCharge by: half of what the others have, or else
+// one baseCharge for each principal by which they differ from floodCount. So a lone burst gets what ten floods would, and a burst from many is no flood.
+func getExcessLimit(baseTotal, backlogCount int) int {
+	return max((baseTotal-backlogCount*baseCharge)/2, max(floodCount-backlogCount, backlogCount-floodCount, 1)*baseCharge)
 }
-
-func getExcessLimit(baseTotal int) int { return max(minExcessCharge, baseTotal/2) }
-
-// getSpareExcess gives principalCount principals with a backlog the base charges that the rest of ten floods would take.
-func getSpareExcess(principalCount int) int { return minExcessCharge + (10-principalCount)*baseCharge }
 
 // Source is the candidates for which one member answers. A forgery drops the rest of them from the block.
 type Source []*Candidates
@@ -158,6 +152,8 @@ type selector struct {
 	isSelected           map[certificate.RequestKey]bool
 	// baseTotal and excessTotal are the parts of the principals' charges up to baseCharge and above it.
 	baseTotal, excessTotal int
+	// hasUnordered reports that a check of the current batch has met an input that is not ordered.
+	hasUnordered bool
 	// groupIndexes maps a source to its group in Required or Next.
 	groupIndexes map[int]int
 	work         SelectionWork
@@ -231,7 +227,11 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 		if slices.Contains(s.draft.Sources[sourceIndex][:index], candidates) { // two cursors must not share a run, since either may shorten it
 			continue
 		}
+		if candidates.isOrderedUpTo(s.parent) {
+			continue
+		}
 		candidates.dropEmptyRuns()
+		s.hasUnordered = false
 		s.work.RunCount += len(candidates.runs)
 		for i := range candidates.runs {
 			position, count := cursor{run: &candidates.runs[i], source: sourceIndex}, &ordinaryCount
@@ -239,11 +239,14 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 				count = &priorityCount
 			}
 			if *count == limit {
-				s.isLimited[sourceIndex] = true
+				s.isLimited[sourceIndex], s.hasUnordered = true, true
 			} else if s.findCandidate(&position) {
 				cursors = append(cursors, position)
 				*count++
 			}
+		}
+		if !s.hasUnordered {
+			candidates.orderedUpTo = s.parent
 		}
 	}
 	return cursors
@@ -253,6 +256,20 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 func (s *selector) findCandidate(position *cursor) bool {
 	for position.offset < len(position.run.inputs) {
 		if !s.skipUnorderable(position) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOrderedUpTo reports that an earlier Select found every input ordered, in a block that is committed or on the chain to layer.
+// A manifest lists a batch until its origin sees the commit, so this saves most of a selection's lookups.
+func (c *Candidates) isOrderedUpTo(layer *Layer) bool {
+	if c.orderedUpTo != nil && c.orderedUpTo.isCommitted {
+		c.runs, c.orderedUpTo = nil, nil
+	}
+	for ; layer != nil && c.orderedUpTo != nil; layer = layer.parent {
+		if layer == c.orderedUpTo {
 			return true
 		}
 	}
@@ -272,7 +289,7 @@ func (c *Candidates) dropEmptyRuns() {
 
 // takeTurns passes one head after another to take, until the charges reach those of blockCount blocks. take reports whether it used the turn.
 func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*principalQueue) bool) {
-	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*max(getExcessLimit(s.baseTotal), getSpareExcess(len(*queues))) {
+	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*getExcessLimit(s.baseTotal, len(*queues)) {
 		queue := (*queues)[0]
 		position := &queue.cursors[0]
 		if !s.isDropped[position.source] && !s.isSelected[queue.head.key] && take(queue) {
@@ -292,7 +309,7 @@ func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*princ
 // chargeHead leaves a principal's first input out of the excess, so that large ones cannot end the first round.
 func (s *selector) chargeHead(queue *principalQueue) {
 	before := queue.charge
-	queue.charge += computeCharge(queue.head, queue.head.GetMinCost())
+	queue.charge += queue.head.GetMinCost()
 	s.baseTotal += min(queue.charge, baseCharge) - min(before, baseCharge)
 	if before > 0 {
 		s.excessTotal += max(queue.charge, baseCharge) - max(before, baseCharge)
@@ -355,7 +372,7 @@ func (s *selector) findHead(queue *principalQueue) bool {
 		queue.head = position.getInput()
 		queue.isReserved = queue.head.Request() == nil || s.base.isReserved(queue.head)
 		if queue.charge > 0 {
-			queue.rank = queue.charge + computeCharge(queue.head, queue.head.GetMinCost())
+			queue.rank = queue.charge + queue.head.GetMinCost()
 		}
 		return true
 	}
@@ -366,7 +383,8 @@ func (s *selector) findHead(queue *principalQueue) bool {
 func (s *selector) skipUnorderable(position *cursor) bool {
 	start, startLength := position.offset, len(position.run.inputs)
 	for position.offset < len(position.run.inputs) {
-		isOrderable, isObsolete := s.checkCandidate(position.run.inputs[position.offset])
+		isOrderable, isOrdered, isObsolete := s.checkCandidate(position.run.inputs[position.offset])
+		s.hasUnordered = s.hasUnordered || !isOrdered
 		if isOrderable {
 			break
 		}
@@ -392,25 +410,25 @@ func (s *selector) skipUnorderable(position *cursor) bool {
 }
 
 // checkCandidate makes the checks that need no signature. isObsolete holds on every descendant of the committed state.
-func (s *selector) checkCandidate(input *Input) (isOrderable, isObsolete bool) {
+func (s *selector) checkCandidate(input *Input) (isOrderable, isOrdered, isObsolete bool) {
 	s.work.CheckCount++
 	now, request := s.draft.Block.Time, input.Request()
 	if request == nil {
 		if s.base.checkMemberInput(input, now) != nil {
-			return false, false
+			return false, false, false
 		}
 		isDeferred := input.IsRejoin() && s.draft.DefersRejoins
 		s.HasDeferredRejoin = s.HasDeferredRejoin || isDeferred
-		return !isDeferred, false
+		return !isDeferred, false, false
 	}
 	idTime := request.ID.Time()
 	if idTime < now.Add(-certificate.RequestWindow) || idTime > now.Add(certificate.RequestWindow) {
-		return false, idTime < s.committed.time.Add(-certificate.RequestWindow)
+		return false, false, idTime < s.committed.time.Add(-certificate.RequestWindow)
 	}
 	if index, isOrdered := s.machine.findOrdered(s.parent, s.committed, input.key, idTime); isOrdered {
-		return false, index < s.committed.logSize
+		return false, true, index < s.committed.logSize
 	}
 	isDeferred := request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions
 	s.HasDeferredRedemption = s.HasDeferredRedemption || isDeferred
-	return !isDeferred, false
+	return !isDeferred, false, false
 }

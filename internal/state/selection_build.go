@@ -67,12 +67,12 @@ func (b *selectionBuilder) meterNext(queue *principalQueue) bool {
 		input := queue.selected[queue.nextIndex]
 		metering, err := b.meterEstimate(input)
 		if err == nil {
-			queue.nextCharge = computeCharge(input, metering.cost)
+			queue.nextCharge = max(metering.cost, 1)
 			break
 		}
 		queue.nextIndex++
 		queue.orderedCharge += baseCharge // the estimate was work too
-		if queue.orderedCharge > minExcessCharge {
+		if queue.orderedCharge > MaxActionCost {
 			queue.selected = queue.selected[:queue.nextIndex]
 		}
 	}
@@ -153,11 +153,11 @@ func (b *selectionBuilder) orderExcess(queues queueHeap) (hasBacklog bool) {
 		}
 	}
 	heap.Init(&remaining)
-	// Fewer than ten principals may take what ten floods would, and a burst of large inputs from many is no flood.
-	limit := max(getExcessLimit(b.baseTotal), getSpareExcess(len(remaining)), len(remaining)*baseCharge*3/4)
+	limit := getExcessLimit(b.baseTotal, len(remaining))
 	for len(remaining) > 0 {
 		queue := remaining[0]
-		if b.excessTotal+queue.getNextExcess() > limit {
+		// Any one action fits, unless the block has an excess already.
+		if excess := queue.getNextExcess(); b.excessTotal+excess > limit && (b.excessTotal > 0 || excess > MaxActionCost) {
 			return true
 		}
 		// Only a principal's first change set is checked outside the consensus goroutine.

@@ -12,8 +12,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-const floodCount = 10
-
 func getUserName(index int) string { return fmt.Sprint("user-", index) }
 
 // newSelectionHarness permits every action to userCount principals.
@@ -92,7 +90,7 @@ func TestFloodsNeitherDelayOtherPrincipalsNorFillABlock(t *testing.T) {
 	if slices.ContainsFunc(honest, func(input *Input) bool { return !keys[input.Key()] }) {
 		t.Error("the block lacks a request of the principal within baseCharge")
 	}
-	require.Equal(t, "the block's cost", built.Layer.Cost(), (floodCount+1)*baseCharge+minExcessCharge)
+	require.Equal(t, "the block's cost", built.Layer.Cost(), (floodCount+2)*baseCharge)
 	require.Equal(t, "HasBacklog", built.HasBacklog, true)
 	require.Equal(t, "IsFull", built.IsFull, false)
 }
@@ -161,6 +159,28 @@ func TestReplaysAndASuspendedKeyUseNoTurnOfTheirPrincipal(t *testing.T) {
 	if !keys[next.Key()] || len(keys) != 1 || built.HasBacklog {
 		t.Errorf("the block orders %d inputs with HasBacklog %t, expected only the new request", len(keys), built.HasBacklog)
 	}
+}
+
+// A batch stays in the cuts after its block, and may outlive that block.
+func TestOrderedBatchIsSkippedOnlyOnTheChainThatOrdersIt(t *testing.T) {
+	h := newSelectionHarness(t, 0)
+	source := parseSource(h.signActions("ann", 3, 0)...)
+	buildChild := func(parent *Layer, offset int) *BuiltBlock {
+		draft := h.makeDraft(source)
+		draft.Block.Time += certificate.Timestamp(offset)
+		if parent != nil {
+			draft.Block.FirstIndex = parent.directory.logSize
+		}
+		built, _ := buildDraft(h.leader, parent, draft)
+		return built
+	}
+	first := buildChild(nil, 0)
+	second := buildChild(first.Layer, 1)
+	require.Equal(t, "the entries of the first block and its child", [2]int{len(first.Entries), len(second.Entries)}, [2]int{3, 0})
+	require.Equal(t, "the batch is skipped on that chain", source[0].isOrderedUpTo(second.Layer), true)
+	require.Equal(t, "the entries of a sibling of the first block", len(buildChild(nil, 2).Entries), 3)
+	h.leader.Commit(first.Layer)
+	require.Equal(t, "the entries after the commit", len(buildChild(second.Layer, 3).Entries), 0)
 }
 
 func TestDraftDefersRejoinsAndRedemptions(t *testing.T) {

@@ -1,0 +1,29 @@
+package state
+
+// Forecast guesses which new inputs the next block takes, so that their signatures can be verified before Select asks for them.
+// A wrong guess only costs time. Verifying all of a flood's batches at once would delay every block behind them.
+type Forecast struct {
+	// HasBacklog reports that older candidates will probably use up the excess.
+	HasBacklog bool
+
+	charges                map[string]int
+	baseTotal, excessTotal int
+}
+
+// HasRoom reports whether the block probably takes input, after those of Add.
+func (f *Forecast) HasRoom(input *Input) bool {
+	if f.baseTotal+f.excessTotal >= MaxBlockCost {
+		return false
+	}
+	return f.charges[input.Principal()] < baseCharge || !f.HasBacklog && f.excessTotal < getExcessLimit(f.baseTotal, 1)
+}
+
+// Add counts an input for which HasRoom holds.
+func (f *Forecast) Add(input *Input) {
+	if f.charges == nil {
+		f.charges = map[string]int{}
+	}
+	charge, before := input.GetMinCost(), f.charges[input.Principal()]
+	base := max(min(charge, baseCharge-before), 0)
+	f.charges[input.Principal()], f.baseTotal, f.excessTotal = before+charge, f.baseTotal+base, f.excessTotal+charge-base
+}
