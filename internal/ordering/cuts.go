@@ -111,6 +111,9 @@ func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
 		o.reportFault("leader signed two cuts for one height", held.message, cut)
 		return
 	}
+	if from != o.config.Self {
+		o.host.RelayCut(from, cut)
+	}
 	_, councilTime := o.host.ReadClocks()
 	cuts.held[cut.Height] = &heldCut{message: cut, hash: hash, arrival: consensus.Arrival{Monotonic: o.now, Council: councilTime}}
 	cuts.highestHeight, cuts.lastArrivedAt = max(cuts.highestHeight, cut.Height), o.now

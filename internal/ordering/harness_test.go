@@ -126,6 +126,8 @@ func (h *harness) Penalize(peer certificate.MemberID, _ string) {
 }
 
 func (h *harness) Broadcast(message wire.Message)                   { h.Send(everyone, message) }
+func (h *harness) SendCut(cut *wire.Cut)                            { h.Broadcast(cut) }
+func (*harness) RelayCut(certificate.MemberID, *wire.Cut)           {}
 func (h *harness) StartJob(job *Job)                                { h.pending = append(h.pending, job) }
 func (h *harness) MayRedeem() bool                                  { return !h.hasDiscontinuity }
 func (*harness) IsIgnoring(certificate.MemberID) bool               { return false }

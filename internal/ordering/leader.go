@@ -179,7 +179,7 @@ func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 	isLone := isPipelineEmpty && (len(cut.Inline) == 0 || len(cut.Inline) == 1 && len(cut.Inline[0].Inputs) == 1)
 	leader.last, leader.lastAt, leader.nextCutAt = cut, o.now, o.now+o.getCutInterval(isLone)
 	leader.isWaiting = true
-	o.host.Broadcast(cut)
+	o.host.SendCut(cut)
 	o.receiveCut(o.config.Self, cut)
 }
 

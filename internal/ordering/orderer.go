@@ -54,6 +54,9 @@ type Host interface {
 	ReadClocks() (time.Duration, certificate.Timestamp)
 	Send(to certificate.MemberID, message wire.Message)
 	Broadcast(message wire.Message)
+	// SendCut sends this member's own cut. RelayCut reports a peer's new one, whose signature is valid.
+	SendCut(cut *wire.Cut)
+	RelayCut(from certificate.MemberID, cut *wire.Cut)
 	// SignOrdering reports false if the member holds no current key.
 	SignOrdering(hash certificate.Hash) (certificate.Signature, bool)
 	// StartJob asks for a call of job.Run on another goroutine, and then of FinishJob. At most MaxJobCount are in flight.
@@ -89,6 +92,8 @@ type Timing struct {
 	UsualLate time.Duration
 	// IsSingleSite reports that there is no WAN between the members of a quorum.
 	IsSingleSite bool
+	// CutFanOut is the number of members to which the leader sends a large cut itself.
+	CutFanOut int
 }
 
 // Orderer is one member's part in ordering. It belongs to one goroutine.

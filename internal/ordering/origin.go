@@ -20,10 +20,11 @@ const (
 	maxUnnamedBatchCount = wire.MaxBatchCount / 2
 	// manifestBurst is how far ahead of those rates the manifests may arrive.
 	manifestBurst = 500 * time.Millisecond
-	// Every member handles every origin's manifests. Above the load at which inputs go inline, each origin with a batch adds originBatchInterval to the interval.
+	// Every member handles every origin's manifests. Above minLoadedRate, each origin with a batch adds originBatchInterval to the interval.
 	originBatchInterval = 4 * time.Millisecond
+	minLoadedRate       = 3000
 	// maxInlineRate bounds the units a second that the leader sends inline to all its peers together.
-	maxInlineRate = 110_000
+	maxInlineRate = 90_000
 	// busyDuration is for how long a backlog makes the council busy.
 	busyDuration = 250 * time.Millisecond
 )
@@ -57,12 +58,12 @@ func (o *Orderer) Submit(input *state.Input) error {
 }
 
 func (o *Orderer) getInlineRate() float64 {
-	return maxInlineRate / float64(max(len(o.view.lanes)-1, 1))
+	return maxInlineRate / float64(max(o.timing.CutFanOut, 1))
 }
 
 // getLoadedBatchInterval returns what the number of active origins requires, or 0 at a load within that of the bounds.
 func (o *Orderer) getLoadedBatchInterval() (interval time.Duration) {
-	if last := o.view.cuts.accepted; last != nil && o.config.Pool.GetLightRate() > o.getInlineRate() {
+	if last := o.view.cuts.accepted; last != nil && o.config.Pool.GetLightRate() > minLoadedRate {
 		for _, entry := range last.message.Entries {
 			if !entry.IsEmpty() {
 				interval += originBatchInterval

@@ -23,7 +23,7 @@ type Network interface {
 	Multicast(to []certificate.MemberID, message wire.Message)
 }
 
-// Router chooses one member's relay, and the recipients of its votes and QCs.
+// Router chooses one member's relay, and the recipients of its cuts, votes and QCs.
 // It is deterministic, and its times are monotonic.
 type Router struct {
 	self     certificate.MemberID
@@ -52,7 +52,7 @@ func New(self certificate.MemberID, core Core, tracker *peers.Tracker, hasLeader
 func (r *Router) Route() wire.Route { return r.selector.route }
 
 // IsWaiting reports whether Tick must run again soon, to time a relay.
-func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 }
+func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 || r.selector.cutAwaitedAt != 0 }
 
 // ResetView forgets the votes of the view that has ended.
 func (r *Router) ResetView() {

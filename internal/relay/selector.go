@@ -19,7 +19,10 @@ type selector struct {
 	route       wire.Route
 	directUntil time.Duration
 	awaited     []awaitedQC
-	holdDowns   [certificate.MaxMemberCount]peers.HoldDown
+	// The relay has owed the cut at awaitedCutHeight since cutAwaitedAt, unless that is 0.
+	awaitedCutHeight uint64
+	cutAwaitedAt     time.Duration
+	holdDowns        [certificate.MaxMemberCount]peers.HoldDown
 	// bundleHoldDown is for all relays together, since a member cannot tell which one withholds votes.
 	bundleHoldDown peers.HoldDown
 }
@@ -42,12 +45,20 @@ func (s *selector) observeQC(qc *certificate.Statement) {
 }
 
 // reset stops every timer, when the votes can no longer get a QC.
-func (s *selector) reset() { s.awaited = s.awaited[:0] }
+func (s *selector) reset() { s.awaited, s.cutAwaitedAt = s.awaited[:0], 0 }
 
-// update bans a relay whose QC is late, and chooses the first usable candidate.
+// awaitCut starts to time the relay on a cut that another peer has sent first.
+func (s *selector) awaitCut(now time.Duration, height uint64) {
+	if s.cutAwaitedAt == 0 {
+		s.awaitedCutHeight, s.cutAwaitedAt = height, max(now, 1)
+	}
+}
+
+// update bans a relay whose QC or cut is late, and chooses the first usable candidate.
 // Without one, the member takes bundles if canTakeBundles and no QC was late recently.
 func (s *selector) update(now, replyTimeout, directPeriod time.Duration, candidates []certificate.MemberID, canTakeBundles bool) {
-	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout {
+	// The other peer's copy of a cut was requested, so it has already taken a round trip more than the relay's.
+	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout || s.cutAwaitedAt != 0 && now-s.cutAwaitedAt > replyTimeout/4 {
 		if s.bundleHoldDown.RecordFailure(now); s.route.HasRelay {
 			s.holdDowns[s.route.Relay].RecordFailure(now)
 		}

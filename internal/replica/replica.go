@@ -133,6 +133,9 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	case *wire.Bundle:
 		r.router.ObserveBundle(r.now, from, message)
 		r.compareVotes(&message.Statement, from)
+	case *wire.Cut:
+		r.router.ObserveCut(from, message)
+		r.orderer.Receive(from, message)
 	case *wire.BlockRequest:
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:
