@@ -107,6 +107,18 @@ func (o *Orderer) findOwedCut() (since time.Duration, cause string) {
 	return since, cause
 }
 
+// findExcessCut returns the arrival of the oldest cut beyond acceptWindow, or 0. A correct leader has a commit QC that allows it.
+// Another could send dozens of cuts ahead, and no timer would run while they keep the window full.
+func (o *Orderer) findExcessCut() (arrivedAt time.Duration) {
+	cuts := &o.view.cuts
+	for height := o.getWindowStart() + acceptWindow + 1; height <= cuts.highestHeight; height++ {
+		if held := cuts.held[height]; held != nil && (arrivedAt == 0 || held.arrival.Monotonic < arrivedAt) {
+			arrivedAt = held.arrival.Monotonic
+		}
+	}
+	return arrivedAt
+}
+
 // remindLeader sends the leader, directly, all that it needs for what it owes. A timer counts only from a moment before that.
 func (o *Orderer) remindLeader() {
 	timers, reminderDelay := &o.view.timers, 3*o.timing.Delay/2
@@ -123,10 +135,15 @@ func (o *Orderer) remindLeader() {
 		}
 		isOwed = isOwed || held.isForwarded
 	}
-	if !isOwed || o.isLeader() || o.now-timers.remindedAt < o.timing.Delay {
+	excessAt := o.findExcessCut()
+	isQCOwed := excessAt != 0 && o.now-excessAt >= reminderDelay
+	if !isOwed && !isQCOwed || o.isLeader() || o.now-timers.remindedAt < o.timing.Delay {
 		return
 	}
 	timers.remindedAt = o.now
+	if isQCOwed {
+		o.host.Send(o.core.Leader(), &wire.QCRequest{Epoch: o.view.id.Epoch})
+	}
 	if qc := o.core.FindHighestCommitQC(); qc != nil {
 		o.host.Send(o.core.Leader(), &wire.QC{QC: *qc})
 	}
@@ -200,6 +217,9 @@ func (o *Orderer) Observe(watch pacemaker.Watch) pacemaker.Observation {
 			wait += o.timing.Late - 2*o.timing.Delay
 		}
 		addWait(wait, "members cannot vote for the leader's block")
+	}
+	if since := o.findExcessCut(); since != 0 {
+		addWait(watch.Until-max(since, watch.Since), "leader has cut beyond its window")
 	}
 	if since := o.findLostBatch(); since != 0 {
 		addWait(watch.Until-max(since, watch.Since, o.view.timers.committedAt), "no peer has a batch that the leader has named")

@@ -112,6 +112,17 @@ func TestCutFarBeyondTheWindowStopsNoTimer(t *testing.T) {
 	require.Equal(t, "IsTiming", h.IsTiming(), true)
 }
 
+func TestLeaderOwesTheCommitQCOfACutBeyondTheWindow(t *testing.T) {
+	h := startFollower(t)
+	for range acceptWindow + 1 {
+		h.sendCut()
+	}
+	h.requireLateAfter(late, "leader has cut beyond its window")
+	require.Equal(t, "the leader was asked for the QC", len(takeSent[*wire.QCRequest](h, 0)) > 0, true)
+	h.commit(2)
+	h.requireOnTime()
+}
+
 func TestFullWindowDoesNotExtendANewLeadersDeadline(t *testing.T) {
 	h := startHarness(t, 2)
 	h.voter.Receive(1, h.makeNewView(1))

@@ -49,7 +49,7 @@ func (r *Replica) requestCommitQCs() {
 }
 
 func (r *Replica) answerQCRequest(from certificate.MemberID, request *wire.QCRequest) {
-	switch qc := r.core.CommitQC(); {
+	switch qc := r.core.FindHighestCommitQC(); {
 	case !r.links[from].mayReply(r.now, 0):
 	case request.Epoch > 0 && request.Epoch < r.core.Epoch():
 		r.host.SendSeal(from, request.Epoch)
