@@ -120,6 +120,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [one-rig](one-rig.md): One catalog of scenarios for one machine and for many, without a coordinator
 - [wan-emulation](wan-emulation.md): Emulating the WAN on one machine
 - [independent-check](independent-check.md): The check of the promises, and its runs
+- [independent-attacks](independent-attacks.md): A model's attempts to get an approval that the rules forbid
 - [second-verifier](second-verifier.md): A verifier that a model wrote from the manual alone
 - [user-trial](user-trial.md): A model's trial of the manual
 - [fault-review](fault-review.md): A model's search for more crashes and unbounded work

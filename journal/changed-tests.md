@@ -215,3 +215,22 @@ The real client in the simulator and the fixes of stale answers changed these.
 | sim's two strategies with withheld calls | The originals are expected failures. The passing copies differ only in that Byzantine members serve clients, which is a weaker attack. |
 | client `TestColdAgreementAsksNearestMembers` | As strict: 104 ms for the read from f + 1 members, and three round trips for the list. |
 | promises `submitNew` | As strict: the operation is recorded in the same way, and only the client's method differs. |
+
+## Review of the tests that left after the fourth release
+
+By a model that wrote none of these changes, against `12dbf6b1` or the test's first form. It compared the texts, unless a row names a planted bug.
+
+| Test | Verdict |
+|---|---|
+| audit `TestMirrorThatIsAheadAgesWithItsFiles` | Weaker, and restored in `TestMirrorOfVersion1HasAnUnknownAge`. An undated mirror still ages by its files, and no test read that. It fails if the time of the files is ignored. |
+| policy `TestMisspelledObligationIsRefusedOnlyInANewPolicy` | Stricter: every old name keeps its expectation under rules version 4, and all are refused in a new policy. |
+| state `TestMisspelledAnnotationIsNotInstalledAndBlocksNoSwitch` | Stricter: the same steps for three texts, and it starts a successor where it only built a genesis. |
+| state `TestPolicyCostProblemPredictsTheRefusalOfRequests` | As strict: the same three policies, with the denial that replaced the refusal. |
+| clock `TestOutageThatHidesAClockCorrectionIsCounted`, replica `TestLogTimeIncludesAHaltBeforeARestart`, archive `TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub` | Each was an expected failure that asked for a fact which no member has, and so guarded nothing. Its successor has the same state, and must pass. |
+| clock `TestCorrectionOfAFastClockIsFollowedWithoutAPoll` | An expected failure beside members of an earlier release, which are now refused. |
+| cli `TestRemovalKeepsTheLastCopyOutsideTheArchive`, `TestRefusalAllowsForAMemberOfAnEarlierRelease` | Deleted with `CheckLocalCopies`, their only subject. The holders replace it; see [their review](#review-of-the-holders-and-the-retiring-machines). |
+| client `TestMemberProvesTheApproversBeforeItAdmitsARedemption` | Deleted with the search at admission. `TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover` has both of its forms, and `TestMembersProveTheApproversOfAReleasedCouncil` the denial and the resumption on real members. |
+| state `TestRedemptionNeedsAValidCertificate` | Required: the QC of a recent approval is no longer read. The old assertions run under the latest rules, for an approval from before them. `TestForgedCitationIsNeverOrdered` covers recent ones. |
+| roster `TestErrorsNameTheRowAndCause` | Required: a person without a key is now valid. A key under another header, and a footer that reads as such a person, are refused. |
+| lab `TestTargets` | As strict: each old scenario has the same or a lower limit in the catalog. `leader-slow` and `leader-censors-site` still allow 1.5 s, which is above the bound of 1.2 s for one Byzantine leader. |
+| history `TestMembersDeleteAndANewOneJoins` | As strict: the added wait has the test's usual timeout, and no assertion changed. The race that it avoids is a known issue in the README. |

@@ -17,6 +17,7 @@ The validity is in whole seconds, and is rounded down so that the window is neve
 ## What a delay could evade
 
 - A policy's time window, if it were evaluated at the request. Policies see the start of the use window as the time.
+- The end of a role grant, which the first version [missed](independent-attacks.md). The policy must allow the request with the current roles and with those at the start.
 - A quota, by collecting three approvals an hour for one start. A lease or a freeze would likewise begin at the decision. Permits with any of these deny a delay.
 - A short validity, at a device that only verifies offline: a holder could collect approvals for the weeks after their dismissal. The delay is at most 24 hours, unless a permit has `@max_delay`.
 

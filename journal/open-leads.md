@@ -5,7 +5,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could give a wrong answer
 
-- **A silent address.** `Reports` in `internal/trustroot` treats an address that was silent in one poll as failed in the next, so it gets no grace period there. Nobody has tried to exploit that.
+- While the log is ahead of the clocks, a later use window and a period start early by that lead, and no device compares the start with its own clock. This is from reading.
+- `Submit` of a review, or of a proposal with its own ID, goes on without `CheckProposal` if members refuse the key for that check, and succeeds if the key becomes active within 2 s. `Review` and a new proposal do not.
 
 ## Could make stored data unreadable
 
@@ -41,6 +42,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Unclear messages
 
+- `requester_inactive` says "suspended or revoked" also for an expiry. A proposal of the help desk whose owner has since gained a built-in role is denied with "governance needs the role admin".
+- During a time lag, an early redemption names a start of the use window that the wall clocks have already passed.
 - `doctor --dir` says that all peers accept connections if a link completes the TCP handshake and then passes no data.
 - A member that is restored with retired keys answers `/readyz` with `syncing: starting`. `doctor --dir` names the cause.
 - `--source data/log` called evicted segments damaged, and also a log that has only the genesis. With a retired `council.json` it advised `council update`, which fails with f or fewer survivors.

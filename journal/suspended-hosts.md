@@ -23,6 +23,8 @@ and calls only if it has none from the last 30 s. A retry with the ID of a logge
 **Limits.** A JSON client that redeems without this package gets no such check. Neither does a log that is ahead of the clocks, where the device's clock is before every expiry.
 Review periods, leases, freezes and quotas run in log time, so a suspension prolongs them until the members restart.
 
+The exemption of later approvals does not cover one with `--not-before`, whose window is a time of day. [A check on real processes](independent-attacks.md) ran such an action 40 s after its window.
+
 ## Time windows
 
 A policy reads log time too. With a permit that ended in 10 minutes, and a step of 30 minutes on four real members and the client,

@@ -1,0 +1,56 @@
+# Attempts to get an approval that the rules forbid
+
+A model that wrote none of the code read the rules of version 5, and then tried to break them on councils of four member processes on loopback.
+A suspension of all hosts was a step of each process's wall clock. Nothing here ran with 31 members or with a Byzantine member.
+
+## What succeeded, and is fixed
+
+| Attempt | Result | Fix | Test |
+|---|---|---|---|
+| Ask with `--not-before` for a window after the end of a role grant | `exec` ran the action of an on-call role after the shift, when a new request got `no_permit`. | The policy is evaluated for the current roles and for those at the start, and both must allow it. | `TestLaterUseWindowNeedsTheRolesOfBothTimes` |
+| The same, after the expiry of the principal or its key | It was approved. No device could redeem it, but an offline `verify` reads no expiry. | It is denied. | `TestSignerMustOutlastTheStartOfTheUseWindow` |
+| Ask for a later window after a suspension of 60 s | `exec` ran 40 s after a window of 20 s, and after the policy's own time window had closed. Devices aged the approval by the log's time, as they do any approval from after the step. | An approval whose window starts after its decision ages by the wall clocks. | `TestLaterUseWindowEndsByTheWallClocksAfterASuspension` |
+| Suspend the owner's key with a key that the help desk has just enrolled | The owner could neither read the enrollment nor suspend the new key, which is what the delay is for. | Until its delay has passed, a key suspends only itself or the whole principal. | `TestEnrolledKeySuspendsNoOtherKeyBeforeTheDelay` |
+| `Submit` a harmful proposal with a key that starts a second later | Members refused the check, and the client took that as permission to submit. The submission waited for the key, and the proposal became pending. | A new proposal, and `Review` of a proposal, end at a refusal of the check. | `TestProposalIsNotSignedAfterARefusalOfItsCheck` |
+| `revoke` an approval with `@attempts` while its action runs | It printed "the approval was revoked" and exited 0, as for an unused one, and the action then succeeded. | The decision has the number of attempts that it ended, and its description names the redemption. | `TestRevocationAfterARedemptionSaysThatItEndsOnlyAttempts` |
+
+The roles had three possible fixes. Those at the start alone would give an approval to somebody whose grant has not begun, and may yet be withdrawn. The roles that both times share would
+miss a forbid on a role that begins in between, such as one for a leave. Two evaluations cost twice as much, but only for a requester whose roles change before the window.
+
+A lag that is longer than a later window now makes that approval unusable until the members restart. Denying the request instead would refuse Saturday's work for a fault that is repaired today.
+
+The manual also understated a compromised portal. It chooses the time in what a passkey signs, so it can use a touch later, for a request or for 8 hours of reads. No limit on signatures depends on that time.
+
+## What held
+
+| Area | Attempts |
+|---|---|
+| A portal with every touch of six people | An action, a fleet and break-glass of which one permit lacks `@passkeys`; a proposal, its upload, review, denial and cancellation; a redemption and a revocation |
+| The limit of a portal | A second signature on a request and on a fleet with mixed limits; replacing another portal's review; a review while the first reviewer is suspended, then a resumption and a restart of all members; reviews in a freeze; a lower limit after the review |
+| Assertions | No touch, no user verification, no client data, a parent domain, another origin, port or type, a frame; one assertion for another resource, ID or start; a signature without its assertion |
+| Two help-desk keys | Keys for each built-in role, also one that is granted later; a review by the proposer, and by a holder whose grant has not begun; a key class, a role, a period, a suspension, a setting, a hold and `confirm-keys`; a review with the new key |
+| A built-in role for an enrolled key | Directly, by a rota, and by a race of the two proposals in either order |
+| A portal's enrollment of a file key | With its own `--source`, and through `add-keys` and `rotate-key` |
+| Time windows after a suspension | A request, a fleet, a dry run and the last review after the window; the requests, reads and approvals of a principal who expired in the suspension; each step of a rolling restart |
+| The surplus approver | Approvals and fleets of the third release, upgraded through the fourth, with one disk wiped at the upgrade and another after it; a redemption right after the switch; a suspension, a resumption and a rotation |
+| Restarted leases and freezes | 34 approvals that were renewed, released, broken or started again, alone and in fleets, before, across and after the upgrade. `get` and `audit report` agreed with the expectation, also after a snapshot start. |
+| Audit filters | Nine filters over fleets, uses, reviews, cancellations, an ancestor's freeze and the genesis, compared by reading |
+| Proposal checks | Two proposals that are harmless apart; an ancestor and its child in one; an attribute in another case; one member down; a new key; clocks that are 3 minutes and an hour off |
+| `--id` | A retry of a revoked approval, on clocks from an hour behind to an hour ahead, always reported the revocation. |
+| Forged citations | Another index, also beyond the log and beyond 32 bits; a longer validity; another kind of entry; a denial and a pending request rewritten as approvals; each as a citation and in a certificate |
+| Single use | Four simultaneous redemptions of each of three kinds of approval, by this release and the fourth, and then every used, revoked and expired one again. The stages were the upgrade, the rotation of all keys, 1.1 million further entries, and two snapshot starts with a third member down. |
+| A further attempt, for one resource and in a fleet | After a success, a missing result, the last failure, a released `exec`, a revocation, an expiry or a suspension; under a second permit with reviewers; six redemptions at once after one failure |
+| A forged result | By the requester, an administrator and another device; for another approval, resource or index; a failure after a success; an old failure for a later attempt, after a snapshot start and a kill of all members |
+
+No approval was tried in a deleted segment: the shortest retention is three times the longest validity, so it has always expired.
+
+## A silent address
+
+`trustroot.Reports` gives an address one grace period for a whole run of membership changes. A poll still needs f + 1 supporters, and it asks the silent addresses again and counts their answers,
+which `TestAddressThatWasSilentCountsInTheNextPoll` now checks. The grace period only detects a rival that has f + 1 addresses and a quorum of retired keys. Such an attacker must
+keep the honest members silent for 2 s, where a period for each change would make that 2 s a change. A device with 150 changes to follow would pay 5 minutes for that, so the lead is closed.
+
+## The two known issues that are wrong answers
+
+Neither has a new fix. A released program corrects its clock only after `EXPIRED`, so a future ID needs that reason, and only a logged row for each such ID could make it [final](final-refusals.md).
+`SubmitSigned` has no signer with which to ask for the [check of a proposal](proposal-checks.md). Sending the signed bytes for it would let a faulty member order them.
