@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -62,12 +63,13 @@ func (c *Council) StartMembers(ids ...certificate.MemberID) error {
 	if c.isClosed {
 		return errors.New("start members: the council is closed")
 	}
+	threadCount := computeThreadCount(max(len(ids), len(c.processes), 1), runtime.GOMAXPROCS(0))
 	for _, id := range ids {
 		if previous := c.processes[id]; previous != nil && !previous.hasExited() {
 			return fmt.Errorf("start member %d: it is already running as pid %d", id, previous.command.Process.Pid)
 		}
 		directory := provision.GetMemberPath(c.options.Directory, id)
-		started, err := startProcess(c.options.Command(id, directory), directory, func(err error) {
+		started, err := startProcess(c.options.Command(id, directory), directory, threadCount, func(err error) {
 			if c.options.OnExit != nil {
 				c.options.OnExit(id, err)
 			}

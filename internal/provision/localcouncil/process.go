@@ -16,9 +16,17 @@ import (
 // LogFile is the file in a member's directory that receives its output.
 const LogFile = "member.log"
 
-// maxMemberThreadCount keeps the Go schedulers of members that share a machine
-// from each spinning on all of its cores.
-const maxMemberThreadCount = 4
+// These keep the Go schedulers of members that share a machine from each spinning on all of its cores.
+// With one thread a member could not vote while it verifies a block.
+const (
+	minMemberThreadCount = 2
+	maxMemberThreadCount = 4
+)
+
+// computeThreadCount returns the GOMAXPROCS of each of memberCount members on coreCount cores: twice its share of them.
+func computeThreadCount(memberCount, coreCount int) int {
+	return min(max(2*coreCount/memberCount, minMemberThreadCount), maxMemberThreadCount, coreCount)
+}
 
 // process is one run of one member.
 type process struct {
@@ -28,7 +36,7 @@ type process struct {
 	exitError       error // set before exited is closed; never nil then
 }
 
-func startProcess(command *exec.Cmd, directory string, onUnrequestedExit func(error)) (*process, error) {
+func startProcess(command *exec.Cmd, directory string, threadCount int, onUnrequestedExit func(error)) (*process, error) {
 	logPath := filepath.Join(directory, LogFile)
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -49,7 +57,7 @@ func startProcess(command *exec.Cmd, directory string, onUnrequestedExit func(er
 	}
 	bindToParent(command)
 	if os.Getenv("GOMAXPROCS") == "" {
-		command.Env = append(command.Environ(), "GOMAXPROCS="+strconv.Itoa(min(runtime.GOMAXPROCS(0), maxMemberThreadCount)))
+		command.Env = append(command.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
 	}
 
 	p := &process{command: command, exited: make(chan struct{})}
