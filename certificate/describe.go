@@ -10,13 +10,14 @@ import (
 // acceptanceDescriptions replace "the request is permitted", which a reviewer
 // would read as a statement about the reviewed request.
 var acceptanceDescriptions = map[RequestKind]string{
-	RequestReview:     "the review was counted",
-	RequestCancel:     "the request was cancelled",
-	RequestRedeem:     "the approval was redeemed, and cannot be used again",
-	RequestRevoke:     "the approval was revoked",
-	RequestGovernance: "the change took effect",
-	RequestEvidence:   "the evidence was recorded",
-	RequestResult:     "the result was recorded",
+	RequestReview:      "the review was counted",
+	RequestCancel:      "the request was cancelled",
+	RequestRedeem:      "the approval was redeemed, and cannot be used again",
+	RequestRevoke:      "the approval was revoked",
+	RequestGovernance:  "the change took effect",
+	RequestEvidence:    "the evidence was recorded",
+	RequestResult:      "the result was recorded",
+	RequestAcknowledge: "the use of break-glass was acknowledged",
 }
 
 // citationNouns name the request that a policy has denied, which a reader would otherwise take for the cited one.
@@ -40,6 +41,10 @@ func (e *Entry) DescribeReason() string {
 	switch {
 	case e.Request.Kind == RequestRedeem && e.Decision.IsBeforeUseWindow():
 		return "the approval's use window has not started"
+	case e.Request.Kind == RequestAcknowledge && e.Decision.Reason == ReasonSelfReview:
+		return "a requester cannot acknowledge their own use of break-glass"
+	case e.Request.Kind == RequestAcknowledge && e.Decision.Reason == ReasonNotReviewer:
+		return "an acknowledgment needs an administrator, an auditor or a role whose review was waived, and a key that counts for reviews"
 	case isCitation && e.Decision.Reason == ReasonForbidden:
 		return "a policy forbids this " + noun
 	case isCitation && e.Decision.Reason == ReasonNoPermit:

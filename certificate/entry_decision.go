@@ -88,6 +88,7 @@ const (
 	ReasonResourceNotApproved
 	ReasonNoOpenAttempt
 	ReasonNotRedeemer
+	ReasonNothingToAcknowledge
 )
 
 var reasonTexts = [...]struct{ name, description string }{
@@ -126,6 +127,7 @@ var reasonTexts = [...]struct{ name, description string }{
 	ReasonResourceNotApproved:  {"resource_not_approved", "the fleet approval does not name this resource"},
 	ReasonNoOpenAttempt:        {"no_open_attempt", "no redemption at this index awaits a result: it announced none, has one already, or is too old"},
 	ReasonNotRedeemer:          {"not_redeemer", "the redemption at this index is another principal's, or of another approval or resource"},
+	ReasonNothingToAcknowledge: {"nothing_to_acknowledge", "the cited request awaits no acknowledgment: it has one already, is too old, or is no use of break-glass"},
 }
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }
@@ -208,6 +210,8 @@ type Decision struct {
 	PolicyIDs []string `json:"policy_ids,omitempty"`
 	// Requirements are the reviewers that a pending request needs, sorted by role.
 	Requirements []Requirement `json:"requirements,omitempty"`
+	// Acknowledgment is nil unless break-glass has approved the request under Rules5.
+	Acknowledgment *AcknowledgmentTerm `json:"acknowledgment_term,omitzero"`
 	// Reviewers are the sorted principals whose reviews decided the request or, with
 	// ReasonRequesterInactive, the approval's reviewers who are inactive. From Rules4, an
 	// approval also names the approvers beyond those that the policy requires, up to MaxReviewerCount.

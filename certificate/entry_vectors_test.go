@@ -153,6 +153,17 @@ func listValidEntries(t testing.TB) []entryVector {
 	awaiting.ValiditySeconds, failed.Attempts = uint32(certificate.ResultPeriod.Seconds()), 2
 	add("redemption that announces a result", newExampleEntry(
 		certificate.Request{Kind: certificate.RequestRedeem, Target: target, Certificate: citation.Encode(), Justification: certificate.ResultAnnouncement}, awaiting))
+	used := newExampleEntry(emergency, certificate.Decision{
+		Outcome: certificate.OutcomeApproved, Reason: certificate.ReasonBreakGlass, ValiditySeconds: 60, Attempts: 2,
+		Acknowledgment: &certificate.AcknowledgmentTerm{Seconds: 86400, Roles: []string{"attempts", "engineer"}},
+	})
+	add("break-glass that needs an acknowledgment", used)
+	add("acknowledgment", newExampleEntry(certificate.Request{Kind: certificate.RequestAcknowledge, Target: used.Request.AsTarget()}, accepted))
+	for _, role := range []string{"acknowledgment in 060 s", "acknowledgment in 4294967296 s"} {
+		retriable = newExampleApproval()
+		retriable.Decision.Requirements = []certificate.Requirement{{Role: "attempts", Count: 3}, {Role: role, Count: 1}}
+		add("requirements that are no terms: "+role, retriable)
+	}
 	add("failure that leaves attempts", newExampleResult(failed))
 	add("result of another principal", newExampleResult(certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonNotRedeemer}))
 	return vectors

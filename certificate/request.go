@@ -46,9 +46,11 @@ const (
 	RequestEvidence
 	// RequestResult gives the Report of the principal's own redemption of Target, for Action on Resource. It needs Rules5.
 	RequestResult
+	// RequestAcknowledge says that the principal has examined Target, which break-glass has approved for another. It needs Rules5.
+	RequestAcknowledge
 )
 
-var requestKindNames = []string{"", "action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence", "result"}
+var requestKindNames = []string{"", "action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence", "result", "acknowledge"}
 
 func (k RequestKind) String() string { return formatEnum(requestKindNames, k) }
 
@@ -57,7 +59,7 @@ func (k RequestKind) MarshalText() ([]byte, error) { return []byte(k.String()), 
 
 // HasTarget reports whether requests of this kind cite another request.
 func (k RequestKind) HasTarget() bool {
-	return k >= RequestReview && k <= RequestRevoke || k == RequestResult
+	return k >= RequestReview && k <= RequestRevoke || k == RequestResult || k == RequestAcknowledge
 }
 
 // IsUse reports whether requests of this kind redeem or revoke an approval.
@@ -303,7 +305,7 @@ func (r *Request) readBody(input *cryptobyte.String, isFleet bool) bool {
 			(isFleet && r.Resources.read(input) || !isFleet && codec.ReadString8(input, &r.Resource)) && r.Context.Read(input)
 	case RequestReview:
 		return codec.ReadBool(input, &r.Approve)
-	case RequestCancel:
+	case RequestCancel, RequestAcknowledge:
 		return true
 	case RequestRedeem, RequestRevoke:
 		if isFleet {

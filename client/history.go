@@ -45,8 +45,8 @@ type FleetUse = describe.FleetUse
 // can be used at any moment after that, so only a redemption proves that it was unused.
 type History struct {
 	// Entries holds, in log order, the request's own entries and its accepted
-	// reviews, cancellation, redemptions, results and revocation. It leaves out the uses and results of
-	// single resources of a fleet.
+	// reviews, cancellation, redemptions, results, revocation and acknowledgment. It leaves out the uses
+	// and results of single resources of a fleet.
 	Entries []*Result
 	// Current is the decision, or else the pending entry.
 	Current *Result
@@ -54,6 +54,8 @@ type History struct {
 	Use Use
 	// Result is nil unless Current is an approval that has been redeemed. For a fleet, f + 1 members agree on it.
 	Result *ActionResult
+	// Acknowledgment is nil unless Current is an approval by break-glass under rules version 5.
+	Acknowledgment *Acknowledgment
 	// Operation is nil unless Current is an approval that changed a lease or a freeze. f + 1 members agree on its state.
 	Operation *Operation
 	// Fleet is nil unless Current approves a fleet. UsedResourceCount is the number of
@@ -75,13 +77,15 @@ type History struct {
 	isUseOpen bool
 	// awaitsResult means that a redemption can still get a result.
 	awaitsResult bool
+	// awaitsAcknowledgment means that the council would accept one.
+	awaitsAcknowledgment bool
 	// uncountedReviews is keyed by those whose review of a pending request does not count now. f + 1 members agree on it.
 	uncountedReviews map[string]*Cause
 }
 
 // IsFinal reports whether the history can no longer change.
 func (h *History) IsFinal() bool {
-	return !h.Current.IsPending() && !h.isUseOpen && !h.awaitsResult && !h.Operation.IsActive()
+	return !h.Current.IsPending() && !h.isUseOpen && !h.awaitsResult && !h.awaitsAcknowledgment && !h.Operation.IsActive()
 }
 
 // FormatRemaining names the reviewers that a pending request still needs. It is empty for any other request,
@@ -342,6 +346,7 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 		history.setReviewProgress(progress)
 	case history.Current.Entry.IsApproval():
 		history.setUse(progress)
+		history.setAcknowledgment(progress)
 	}
 	history.setCause(progress)
 	return history

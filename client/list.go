@@ -33,11 +33,15 @@ func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, err
 	})
 }
 
-// listPending returns the entries that are in the lists of a whole quorum, and those
-// that are in some of them and whose history shows them to be pending.
 func (c *Client) listPending(ctx context.Context, signer Signer, fetchPage pageFetcher) ([]*Result, error) {
+	return c.listOpenRequests(ctx, signer, (*Result).IsPending, func(history *History) bool { return history.Current.IsPending() }, fetchPage)
+}
+
+// listOpenRequests returns the entries that are in the lists of a whole quorum, and those
+// that are in some of them and whose history satisfies isOpen.
+func (c *Client) listOpenRequests(ctx context.Context, signer Signer, isExpected func(*Result) bool, isOpen func(*History) bool, fetchPage pageFetcher) ([]*Result, error) {
 	startedAt := time.Now()
-	lists, err := c.fetchLists(ctx, signer, (*Result).IsPending, fetchPage)
+	lists, err := c.fetchLists(ctx, signer, isExpected, fetchPage)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +63,7 @@ func (c *Client) listPending(ctx context.Context, signer Signer, fetchPage pageF
 	}
 	isExcluded := map[*Result]bool{}
 	for i, history := range histories {
-		isExcluded[disputed[i]] = history == nil || !history.Current.IsPending()
+		isExcluded[disputed[i]] = history == nil || !isOpen(history)
 	}
 	return slices.DeleteFunc(union, func(result *Result) bool { return isExcluded[result] }), nil
 }

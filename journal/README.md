@@ -73,6 +73,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [periods](periods.md): Starts and expiries of principals, keys and roles, and rotas
 - [hardware-keys](hardware-keys.md): Assertions in a request, the rules for a portal, and attestation
 - [action-results](action-results.md): Reporting how an action ended, further attempts, and what released programs must still parse
+- [break-glass-acknowledgment](break-glass-acknowledgment.md): Who follows up a use of break-glass, by when, and what the state keeps
 - [maintenance-windows](maintenance-windows.md): Approvals whose use window starts later
 - [helpdesk](helpdesk.md): Enrolling keys without administrators, and exports from HR
 - [portal](portal.md): Passkeys in a browser, with a server that has no keys and no storage

@@ -75,6 +75,7 @@ func newHistoryCommand() *cobra.Command {
 	flags.Uint64Var(&f.options.RequestCount, "entries", 0, "number of requests in the log")
 	flags.Float64Var(&f.options.Rate, "rate", 300, "mean requests a second, which sets the block sizes")
 	flags.Float64Var(&f.options.RedeemFraction, "redeem", 0, "`FRACTION` of the approvals that devices redeem, in entries besides --entries")
+	flags.BoolVar(&f.options.HasResults, "results", false, "add the result of each redemption")
 	flags.Uint32Var(&f.options.RetentionDays, "retention-days", 0, "set a retention of `DAYS`, and let the first half of the log expire in an idle period")
 	flags.BoolVar(&f.options.HasSearchIndex, "search-index", false, "build and certify the search index of each segment")
 	flags.Uint8Var(&f.options.SegmentBits, "segment-bits", 0, "make segments of 2^`BITS` entries in place of 2^20; only the lab's benchmarks can open such a log")
@@ -86,7 +87,7 @@ func newHistoryCommand() *cobra.Command {
 	flags.UintSliceVar(&f.lags, "keep-lags", nil, "further values of --lag to prepare for a later --reset")
 	f.behind.addTo(command)
 	flags.BoolVar(&f.isReset, "reset", false, "discard every member's data and install the generated log again")
-	for _, generation := range []string{"entries", "rate", "redeem", "retention-days", "segment-bits", "search-index", "members", "base-port", "hosts", "seed", "workers", "keep-lags"} {
+	for _, generation := range []string{"entries", "rate", "redeem", "results", "retention-days", "segment-bits", "search-index", "members", "base-port", "hosts", "seed", "workers", "keep-lags"} {
 		command.MarkFlagsMutuallyExclusive("reset", generation)
 	}
 	return command

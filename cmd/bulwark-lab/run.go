@@ -70,6 +70,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.phases, "phases", "", "repeat a `LIST` of rates, such as 2000:20s,0:5s,6000:1s, instead of --rate")
 	flags.Float64Var(&options.UrgentFraction, "urgent", 0, "fraction of requests that responders send as urgent")
 	flags.Float64Var(&options.RedeemFraction, "redeem", 0, "have devices redeem this `FRACTION` of the approvals, and add reviewed requests, fleets and revocations")
+	flags.BoolVar(&options.ReportsResults, "results", false, "have the devices report the result of each redemption")
 	flags.DurationVar(&options.MaxRedeemDelay, "redeem-delay", 0, "longest time from an approval to its use (default: a quarter of the duration, at most 1m)")
 	flags.IntVar(&options.ClientCount, "clients", 0, "spread the load over `N` clients with their own connections (default: one gateway a site)")
 	flags.Float64Var(&options.ColdRate, "cold-rate", 0, "further requests a second, each from a new client")
@@ -103,6 +104,8 @@ func (f *runFlags) parse(command *cobra.Command) (err error) {
 		return fmt.Errorf("--redeem is %v, expected 0 to 1", options.RedeemFraction)
 	case options.MaxRedeemDelay < 0 || options.MaxRedeemDelay > workload.MaxUseDelay:
 		return fmt.Errorf("--redeem-delay is %v, expected at most %v", options.MaxRedeemDelay, workload.MaxUseDelay)
+	case options.ReportsResults && options.RedeemFraction == 0:
+		return errors.New("--results needs --redeem")
 	case options.MaxRedeemDelay > 0 && options.RedeemFraction == 0:
 		return errors.New("--redeem-delay needs --redeem")
 	case options.IsProfiling && options.Directory == "":

@@ -37,7 +37,7 @@ func (r reader) mayReadHelpdeskProposal(request *certificate.Request, requiremen
 
 // mayRead reports whether the entry itself shows that r may read it. It may evaluate the policy.
 func (r reader) mayRead(entry *certificate.Entry) bool {
-	return r.mayReadWithoutPolicy(entry) || r.directory.CanReviewEntry(r.Principal, entry)
+	return r.mayReadWithoutPolicy(entry) || r.directory.CanReviewEntry(r.Principal, entry) || r.directory.CanReadBreakGlassUse(r.Principal, entry)
 }
 
 // checkAccess refuses the call's reader unless mayAccess.

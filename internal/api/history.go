@@ -101,13 +101,13 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index uint64, m
 		count, _ := slices.BinarySearch(citations, max(fleetEndIndex, slices.Max(indexes)))
 		citations = citations[:count]
 	}
-	history, err := s.readApprovalHistory(ctx, latest, slices.Max(indexes), citations, getResultEndIndex(message, latest), tip.Time)
+	history, err := s.readApprovalHistory(ctx, caller, latest, slices.Max(indexes), citations, getResultEndIndex(message, latest), tip.Time)
 	if err != nil {
 		return nil, nil, err
 	}
 	status := history.status
 	if message.GetIncludesRules5Requests() {
-		if notCurrent != nil && status.AwaitsResult() {
+		if notCurrent != nil && (status.AwaitsResult() || history.awaitsAcknowledgment) {
 			return nil, nil, s.reportRefusal(notCurrent)
 		}
 		describeResults(history, progress)

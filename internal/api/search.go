@@ -61,7 +61,8 @@ func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64,
 	text := describe.NewText(index, entry, cited)
 	switch {
 	case !includesCandidates:
-	case entry.Decision.Outcome == certificate.OutcomePending, entry.IsApproval() && entry.Request.IsFleet(), describe.NewOperation(entry) != nil:
+	case entry.Decision.Outcome == certificate.OutcomePending, entry.IsApproval() && entry.Request.IsFleet(), describe.NewOperation(entry) != nil,
+		entry.Decision.Acknowledgment != nil:
 		// These are few enough to be candidates for any later status.
 		return text.MatchesAnyStatus(entry, terms)
 	case entry.IsApproval():
@@ -107,7 +108,7 @@ func (s *Server) findUse(ctx context.Context, caller reader, index uint64, appro
 	if err != nil {
 		return describe.LaterUses
 	}
-	history, err := s.readApprovalHistory(ctx, approval, index, citations, math.MaxUint64, tipTime)
+	history, err := s.readApprovalHistory(ctx, caller, approval, index, citations, math.MaxUint64, tipTime)
 	if err != nil {
 		return describe.LaterUses
 	}

@@ -36,7 +36,7 @@ var unreadReasons = []certificate.Reason{
 // reads from the log what precedes its first record.
 type linker struct {
 	reader *Reader
-	// subjects holds the requests that were pending, and fleets the recent fleet approvals, which are large.
+	// subjects holds the requests that were pending or need an acknowledgment, and fleets the recent fleet approvals, which are large.
 	subjects, fleets *lru.Cache[certificate.RequestKey, *describe.Subject]
 	uploads          *lru.Cache[certificate.Hash, []byte]
 	// needsBreakGlass makes it look up the approval of each fleet use, which does not repeat that flag.
@@ -145,7 +145,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		record.Changes, err = l.assembleChanges(ctx, tip, record)
 	}
 	record.DescribeChanges(l.reader.config.Council())
-	if decision.Outcome == certificate.OutcomePending {
+	if decision.Outcome == certificate.OutcomePending || decision.Acknowledgment != nil && !request.IsFleet() {
 		l.subjects.Add(request.Key(), describe.NewSubject(request, record.Changes))
 	} else if record.IsApproval() && request.IsFleet() {
 		l.fleets.Add(request.Key(), describe.NewSubject(request, nil))

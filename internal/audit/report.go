@@ -52,6 +52,8 @@ type ReportRow struct {
 	Attempts uint8 `json:"attempts,omitzero"`
 	*describe.ActionResult
 	Results []ReportResult `json:"results,omitzero"`
+	// Acknowledgment is nil unless the approval needs one. Its state is that at the end of the log.
+	Acknowledgment *describe.Acknowledgment `json:"acknowledgment,omitzero"`
 	// Operation is nil unless the approval changed a lease or a freeze. Its state is that at the end of the log.
 	Operation *describe.Operation `json:"operation,omitzero"`
 	ExpiresAt time.Time           `json:"expires_at,omitzero"`
@@ -106,6 +108,7 @@ func (r *ReportRow) setDecision(record *Record, resourcePattern string, ends ope
 		return
 	}
 	r.Operation, r.ExpiresAt = describe.NewOperation(record.Entry), record.ExpiresAt().Time()
+	r.Acknowledgment = describe.NewAcknowledgment(record.Entry)
 	isSelected := func(resource string) bool {
 		return matchesResource(resourcePattern, resource) || r.Operation != nil && isAncestorOfPattern(resourcePattern, resource)
 	}
@@ -126,7 +129,9 @@ func (r *ReportRow) settle(now time.Time) (isFinal bool) {
 	if r.tracked != nil {
 		r.Operation.SetActiveCount(r.tracked.countActive(r.status.IsExpired))
 	}
-	return !r.status.IsOpen() && !r.status.AwaitsResult() && !r.Operation.IsActive()
+	r.Acknowledgment.Advance(now)
+	awaitsAcknowledgment := r.Acknowledgment.IsMissing() && now.Sub(r.DecisionTime) < certificate.AcknowledgmentPeriod
+	return !awaitsAcknowledgment && !r.status.IsOpen() && !r.status.AwaitsResult() && !r.Operation.IsActive()
 }
 
 // reporter holds the rows that are open, and those behind them.
@@ -339,6 +344,8 @@ func (r *ReportRow) addCitation(record *Record) {
 	switch request := record.Request; {
 	case request.Kind == certificate.RequestReview:
 		r.Reviews = append(r.Reviews, ReportReview{request.Principal, record.Verdict, request.Justification, record.Index, record.BlockTime})
+	case request.Kind == certificate.RequestAcknowledge && r.Acknowledgment != nil:
+		r.Acknowledgment.Apply(record.Entry, record.Index)
 	case r.status == nil || !r.status.Apply(record.Entry):
 	case request.Kind == certificate.RequestResult:
 		r.Results = append(r.Results, ReportResult{request.Principal, record.Index, record.BlockTime, request.Resource, request.Report})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 func newAuditReportCommand() *cobra.Command {
 	var flags listingFlags
+	var listsUnacknowledged bool
 	command := &cobra.Command{
 		Use:   "report",
 		Short: "List requests, each with its reviews, decision, policy, use and result",
@@ -27,10 +29,17 @@ the range, and reviewed, decided or used in it. With --json, each is one line.
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			header := []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REVIEWS", "USE", "POLICY", "DETAILS"}
-			return printListing(command, &flags, reader.Report, header, formatReportRow)
+			flags.filter.BreakGlass = flags.filter.BreakGlass || listsUnacknowledged
+			list := func(ctx context.Context, filter audit.Filter, yield func(*audit.ReportRow) bool) (audit.Coverage, error) {
+				return reader.Report(ctx, filter, func(row *audit.ReportRow) bool {
+					return listsUnacknowledged && !row.Acknowledgment.IsMissing() || yield(row)
+				})
+			}
+			return printListing(command, &flags, list, header, formatReportRow)
 		}),
 	}
 	flags.addTo(command, 0)
+	command.Flags().BoolVar(&listsUnacknowledged, "unacknowledged", false, "only the uses of break-glass that no second principal has acknowledged")
 	return command
 }
 
@@ -58,6 +67,11 @@ func formatReportRow(row *audit.ReportRow, filter *audit.Filter) []any {
 	}
 	if state := row.Operation.FormatState(); state != "" {
 		use += ", " + state
+	}
+	if row.Acknowledgment.IsMissing() {
+		use += ", acknowledgment " + row.Acknowledgment.Describe()
+	} else if row.Acknowledgment != nil {
+		use += ", acknowledged by " + row.Acknowledgment.Principal
 	}
 	if !row.Context.IsZero() {
 		details = append(details, codec.FormatJSONForDisplay(row.Context.String()))

@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // decisionExitCodes is the help text of the commands that report a decision.
@@ -105,6 +106,11 @@ func (r *decisionReport) print(output io.Writer) {
 	}
 	if r.historyReport != nil {
 		r.addHistoryFields(fields)
+	}
+	if r.historyReport != nil && r.FollowUp != nil {
+		fields.addField("acknowledgment", r.FollowUp.Describe())
+	} else if r.Acknowledgment != nil {
+		fields.addField("acknowledgment", describe.NewAcknowledgment(r.entry).Describe())
 	}
 	if label := r.getDeadlineLabel(); label != "" {
 		fields.addField(label, formatDeadline(r.ExpiresAt))

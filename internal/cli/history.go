@@ -25,6 +25,7 @@ type historyReport struct {
 	UsedResourceCount *int `json:"used_resource_count,omitzero"`
 	*client.FleetUse
 	*client.ActionResult
+	FollowUp *client.Acknowledgment `json:"acknowledgment,omitzero"`
 	// Results holds the accepted results, unless the approval is a fleet's.
 	Results        []resultReport            `json:"results,omitzero"`
 	BlockingReason certificate.Reason        `json:"blocking_reason,omitzero"`
@@ -84,6 +85,7 @@ func newHistoryReport(history *client.History) *decisionReport {
 	report.historyReport = &historyReport{
 		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, history: history,
 		FleetUse: history.Fleet, BlockingReason: history.BlockingReason, Cause: history.Cause, Operation: history.Operation, ActionResult: history.Result,
+		FollowUp: history.Acknowledgment,
 	}
 	if history.Fleet != nil {
 		report.UsedResourceCount = &history.UsedResourceCount

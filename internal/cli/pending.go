@@ -18,6 +18,7 @@ const maxSummaryLength = 48
 
 func newPendingCommand() *cobra.Command {
 	var flags sessionFlags
+	var listsUnacknowledged bool
 	command := &cobra.Command{
 		Use:   "pending",
 		Short: "List the pending requests that you made or may review",
@@ -25,6 +26,9 @@ func newPendingCommand() *cobra.Command {
 an auditor. Each is verified against its certificate. The table has urgent ones first.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			if listsUnacknowledged {
+				return s.printUnacknowledged()
+			}
 			reports, err := s.listPending()
 			if err != nil {
 				return s.explainError(err)
@@ -36,6 +40,7 @@ an auditor. Each is verified against its certificate. The table has urgent ones 
 		}),
 	}
 	flags.addTo(command)
+	command.Flags().BoolVar(&listsUnacknowledged, "unacknowledged", false, "list instead the uses of break-glass that await an acknowledgment")
 	return command
 }
 

@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 	root := newParentCommand("bulwark", "Approve privileged actions with a Byzantine fault-tolerant council")
 	root.Example = "  bulwark demo"
 	root.SilenceErrors, root.SilenceUsage = true, true
-	addGroup(root, "Approvals:", newCancelCommand(), newEnrollCommand(), newOperationsCommand(certificate.EffectFreeze), newOperationsCommand(certificate.EffectLease),
+	addGroup(root, "Approvals:", newAcknowledgeCommand(), newCancelCommand(), newEnrollCommand(), newOperationsCommand(certificate.EffectFreeze), newOperationsCommand(certificate.EffectLease),
 		newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
 		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newResultCommand(),
 		newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())

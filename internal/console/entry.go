@@ -28,6 +28,9 @@ type entryView struct {
 	FleetUse string `json:"fleet_use"`
 	// Result is that of the action, with the counts of a fleet. It is empty unless the approval was redeemed.
 	Result string `json:"result"`
+	// Acknowledgment is empty unless the entry is a use of break-glass that needs one. AcknowledgeCommand is empty once it has one.
+	Acknowledgment     string `json:"acknowledgment"`
+	AcknowledgeCommand string `json:"acknowledge_command"`
 	// Blocked is Status if the council would now deny the pending request, or a redemption of the approval.
 	Blocked string `json:"blocked"`
 	// IsHistoryUnknown means that the request may have been decided or used since this entry.
@@ -166,6 +169,12 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	view.Effects, view.ExpiresAt, view.Policies = current.Effects, current.ExpiresAt, codec.EscapeText(strings.Join(history.ListPolicyIDs(), ", "))
 	view.Attempts = current.Attempts
 	view.setUse(history)
+	if acknowledgment := history.Acknowledgment; acknowledgment != nil {
+		view.Acknowledgment, view.Badges = codec.EscapeText(acknowledgment.Describe()), append(view.Badges, acknowledgment.State)
+		if acknowledgment.IsMissing() {
+			view.AcknowledgeCommand = formatCommand(slices.Concat([]string{"bulwark", "acknowledge"}, c.commandFlags, []string{"--principal", view.Principal, "--id", view.ID}))
+		}
+	}
 	if history.Operation != nil && history.Operation.State == describe.OperationEnded {
 		view.ExpiresAt = "" // it may have ended before that time
 	}

@@ -42,3 +42,21 @@ func TestResultsInChromium(t *testing.T) {
 		b.waitForText("#details", "failed with exit code 7, 2 attempts left", "device-0 reported that the action on "+apitest.GateResource+" failed with exit code 7")
 	})
 }
+
+func TestAcknowledgmentInChromium(t *testing.T) {
+	runAtBothWidths(t, func(t *testing.T, b browser) {
+		council := apitest.Start(t, 4)
+		council.Govern(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `@break_glass("true") permit (principal, action, resource);`})
+		c, request := council.Connect(client.Options{}), certificate.Request{Action: "breaker.open", Resource: "breaker/1", BreakGlass: true, Justification: "fire"}
+		used := apitest.Submit(t, c, "eng-0000", request, certificate.OutcomeApproved)
+		pageURL, _ := startConsole(t, council, "auditor-0")
+		b.runActions(chromedp.Navigate(pageURL))
+		b.search("unacknowledged")
+		b.waitForRows(used)
+		b.clickElement(selectButton("decisions", used))
+		b.waitForText("#details", "Acknowledgment\ndue by ", "bulwark acknowledge")
+		b.checkLayout("acknowledgment")
+		require.Value(c.Acknowledge(apitest.NewContext(t), apitest.NewSigner("admin-0"), used.Entry.Request, "<b>seen"))
+		b.waitForText("#details", "Acknowledgment\nby admin-0 at ", ": <b>seen", "admin-0 acknowledged")
+	})
+}

@@ -32,6 +32,8 @@ interface EntryView extends EntryText {
   explanation: string;
   fleet_use: string;
   result: string;
+  acknowledgment: string;
+  acknowledge_command: string;
   blocked: string;
   is_history_unknown: boolean;
   remaining: string;

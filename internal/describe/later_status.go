@@ -21,6 +21,9 @@ func (t *Text) MatchesAnyStatus(entry *certificate.Entry, terms []string) bool {
 	if NewOperation(entry) != nil {
 		words = laterStates
 	}
+	if entry.Decision.Acknowledgment != nil {
+		words += fmt.Sprintln(AcknowledgmentAwaited, AcknowledgmentOverdue)
+	}
 	switch {
 	case entry.Decision.Outcome == certificate.OutcomePending:
 		return t.MatchesAll(terms, laterOutcomes)

@@ -26,9 +26,10 @@ func (s *Subject) DescribeResources() string {
 }
 
 // NeedsLookup reports whether request cites another that it does not describe:
-// it is a review, a cancellation or the revocation of a whole fleet.
+// it is a review, a cancellation, an acknowledgment or the revocation of a whole fleet.
 func NeedsLookup(request *certificate.Request) bool {
-	return request.Kind == certificate.RequestReview || request.Kind == certificate.RequestCancel || request.IsFleetUse() && request.Resource == ""
+	return request.Kind == certificate.RequestReview || request.Kind == certificate.RequestCancel || request.Kind == certificate.RequestAcknowledge ||
+		request.IsFleetUse() && request.Resource == ""
 }
 
 // ReadCitedSubject returns the subject of a redemption or a revocation, accepted

@@ -121,11 +121,12 @@ func (t *Text) setResources(subject *Subject) {
 
 // citationVerbs has the infinitive and the past tense for each kind of request that cites another.
 var citationVerbs = map[certificate.RequestKind]struct{ infinitive, past string }{
-	certificate.RequestReview: {"review", "reviewed"},
-	certificate.RequestCancel: {"cancel", "cancelled"},
-	certificate.RequestRedeem: {"redeem", "redeemed"},
-	certificate.RequestRevoke: {"revoke", "revoked"},
-	certificate.RequestResult: {"report", "reported"},
+	certificate.RequestReview:      {"review", "reviewed"},
+	certificate.RequestCancel:      {"cancel", "cancelled"},
+	certificate.RequestRedeem:      {"redeem", "redeemed"},
+	certificate.RequestRevoke:      {"revoke", "revoked"},
+	certificate.RequestResult:      {"report", "reported"},
+	certificate.RequestAcknowledge: {"acknowledge", "acknowledged"},
 }
 
 // FormatStep returns escaped text that says what entry, which holds a request, did in a history.

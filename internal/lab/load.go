@@ -54,6 +54,8 @@ type Load struct {
 	BurstSite string
 	// RedeemFraction is the share of the approvals that devices redeem. If it is set, a few requests are reviewed ones or fleets.
 	RedeemFraction float64
+	// ReportsResults has the devices report the result of each redemption, after a delay as that before it.
+	ReportsResults bool
 	// MaxRedeemDelay bounds the time from an approval to its use. It defaults to a quarter of the
 	// duration, so that most of a short run has the full load, and to at most workload.MaxUseDelay.
 	MaxRedeemDelay time.Duration
@@ -154,7 +156,7 @@ func (c *clientSide) connectDevices(ctx context.Context) (err error) {
 	if last := workload.GetPopulation().Devices[workload.DeviceCount-1].Name; !c.oracle.HasPrincipal(last) {
 		return fmt.Errorf("the council in %s has no principal %s to redeem approvals: create it with this program's `init`", c.directory, last)
 	}
-	mix := workload.UseMix{Fraction: c.RedeemFraction, MaxDelay: c.getMaxRedeemDelay()}
+	mix := workload.UseMix{Fraction: c.RedeemFraction, MaxDelay: c.getMaxRedeemDelay(), HasResults: c.ReportsResults}
 	c.devices, err = load.NewDevices(&c.recorder, c.clients, mix, c.Timeout)
 	if err != nil {
 		return err

@@ -30,19 +30,25 @@ func requireAllRedeemed(t *testing.T, summary *lab.Summary) {
 
 func TestDevicesUseEachApprovalOnce(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		schedule    string
-		clientCount int
+		schedule       string
+		clientCount    int
+		reportsResults bool
 	}{
 		"gateways and a killed leader": {schedule: `{"start_s": 1, "kind": "kill", "target": "leader"}`},
+		"results and a killed leader":  {schedule: `{"start_s": 1, "kind": "kill", "target": "leader"}`, reportsResults: true},
 		"light clients":                {clientCount: 12},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := newOptions(t, testCase.schedule)
 			options.Phases[0].Rate, options.RedeemFraction, options.ClientCount = 300, 0.9, testCase.clientCount
+			options.ReportsResults = testCase.reportsResults
 			options.HistoryPath = filepath.Join(t.TempDir(), "history.jsonl")
 			summary := labtest.RunWithoutViolation(t, options)
 			requireAllRedeemed(t, summary)
+			if results := summary.Redeem.Results; results.FailedCount > 0 || (results.OfferedCount >= summary.Redeem.OfferedCount) != testCase.reportsResults {
+				t.Errorf("%d redemptions have the results %+v", summary.Redeem.OfferedCount, results)
+			}
 			// Which of two racing uses wins depends on timing, but one of them is denied.
 			deniedCounts := summary.Redeem.DeniedCounts
 			if deniedCounts["already_redeemed"] == 0 || deniedCounts["approval_expired"] == 0 || summary.Redeem.RefusedForgeryCount == 0 {

@@ -21,6 +21,7 @@ type RedeemSummary struct {
 	// Contested covers the redemptions that competed with another use, or followed the expiry.
 	Contested   record.Statistics `json:"contested,omitzero"`
 	Revocations record.Statistics `json:"revocations,omitzero"`
+	Results     record.Statistics `json:"results,omitzero"`
 	Reviews     record.Statistics `json:"reviews,omitzero"`
 	// Reviewed covers the requester's wait for the decision after its last review.
 	Reviewed record.Statistics `json:"reviewed,omitzero"`
@@ -41,7 +42,7 @@ func summarizeUses(all []*record.Record, duration time.Duration) *RedeemSummary 
 	summary := &RedeemSummary{
 		Statistics: summarizeClass(record.Redeem), Sites: summarizeSites(record.SelectClasses(all, record.Redeem), duration),
 		Contested: summarizeClass(record.Contested), Revocations: summarizeClass(record.Revoke),
-		Reviews: summarizeClass(record.Review), Reviewed: summarizeClass(record.Reviewed), DeniedCounts: map[string]int{},
+		Results: summarizeClass(record.Result), Reviews: summarizeClass(record.Review), Reviewed: summarizeClass(record.Reviewed), DeniedCounts: map[string]int{},
 	}
 	for _, current := range record.SelectClasses(all, record.Redeem, record.Contested, record.Revoke) {
 		summary.CallCount += current.Use.CallCount
@@ -65,6 +66,9 @@ func (s *RedeemSummary) addRows(addRow func(name string, row record.Statistics))
 	}
 	addRow("contested redemptions", s.Contested)
 	addRow("revocations", s.Revocations)
+	if s.Results.OfferedCount > 0 {
+		addRow("results", s.Results)
+	}
 	addRow("reviews", s.Reviews)
 	addRow("reviewed decisions", s.Reviewed)
 }

@@ -38,6 +38,9 @@ func NewTimeline(load *Load, setupStart time.Time, setupTime, recoveryTime time.
 	if load.RedeemFraction > 0 {
 		faultsEnd = faultsEnd.Add(2 * load.getMaxRedeemDelay()) // the last request's reviews, and then its use
 	}
+	if load.ReportsResults {
+		faultsEnd = faultsEnd.Add(load.getMaxRedeemDelay())
+	}
 	return Timeline{Start: start, FaultsEnd: faultsEnd, End: faultsEnd.Add(recoveryTime)}
 }
 

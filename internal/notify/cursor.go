@@ -36,7 +36,10 @@ type cursor struct {
 	KeyOwners map[string]string `json:"key_owners,omitempty"`
 	// PostedExpiries are the IDs of the warnings that have been delivered, until their expiry.
 	PostedExpiries []string `json:"posted_expiries,omitempty"`
+	// OverdueIndexes are the uses of break-glass that have been posted as overdue, until they are acknowledged.
+	OverdueIndexes []uint64 `json:"overdue_indexes,omitempty"`
 
+	overdue                        overdueWatch
 	expiries                       expiryWatch
 	path                           string
 	savedAt, rolesReadAt, listedAt time.Time

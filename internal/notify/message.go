@@ -62,6 +62,7 @@ type messageData struct {
 	Reviewers     []string                  `json:"reviewers,omitzero"`
 	NotBefore     time.Time                 `json:"not_before,omitzero"`
 	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
+	AcknowledgeBy time.Time                 `json:"acknowledge_by,omitzero"`
 	Suspensions   []suspension              `json:"suspensions,omitzero"`
 
 	// KeyChanges has the keys that a small proposal, such as one of the help desk, adds or revokes, so that a receiver can tell their owners.
@@ -173,6 +174,9 @@ func newMessage(councilID certificate.Hash, event *client.Result) *message {
 	if decision.ValiditySeconds > 0 {
 		data.ExpiresAt = entry.ExpiresAt().Time().UTC()
 	}
+	if decision.Acknowledgment != nil {
+		data.AcknowledgeBy = entry.GetAcknowledgmentDeadline().Time().UTC()
+	}
 	data.NotBefore, data.Suspensions = request.GetWindowStart(), listSuspensions(request)
 	data.KeyChanges = listKeyChanges(request)
 	m.Text = describeRequestEvent(m.Type, entry, data)
@@ -187,11 +191,13 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, dat
 		title = "Review waiting"
 	case certificate.EventPrincipalSuspended:
 		title = "Suspension without review"
+	case certificate.EventBreakGlassUsed:
+		title = "Break-glass used"
+	case eventBreakGlassOverdue:
+		title = "Break-glass not acknowledged in time"
 	default:
 	}
-	if event == certificate.EventBreakGlassUsed {
-		title = "Break-glass used"
-	} else if request.BreakGlass {
+	if request.BreakGlass && decision.Outcome != certificate.OutcomeApproved {
 		title += " (break-glass)"
 	}
 	subject := "a governance change"
@@ -223,6 +229,10 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, dat
 	if event == certificate.EventReviewWaiting {
 		subcommand = "review"
 		addLine("Needs, by "+entry.ExpiresAt().Time().UTC().Format(time.RFC3339), certificate.FormatRequirements(decision.Requirements))
+	}
+	if decision.Acknowledgment != nil {
+		subcommand = "acknowledge"
+		addLine("Acknowledge by", data.AcknowledgeBy.Format(time.RFC3339))
 	}
 	addLine("Run", fmt.Sprintf("bulwark %s --principal %s --id %s", subcommand, request.Principal, request.ID))
 	return strings.Join(lines, "\n")

@@ -106,6 +106,9 @@ func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
 			err = n.advanceExpiries(ctx, position)
 		}
 		if err == nil {
+			err = n.advanceOverdue(ctx, position)
+		}
+		if err == nil {
 			err = wait.Sleep(ctx, pollInterval-time.Since(polledAt))
 		}
 		if err != nil {
@@ -136,6 +139,7 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 		}
 		position.NextIndex = event.Certificate.Index + 1
 		position.recordDelivery(event)
+		position.overdue.watchDeadline(event.Entry)
 		if err := position.save(); err != nil {
 			return err
 		}

@@ -43,6 +43,8 @@ type Result struct {
 	PasskeyLimit int
 	// Attempts is the number of redemptions of each resource, or 0 for one.
 	Attempts uint8
+	// WaivedRequirements are the Requirements that break-glass has removed.
+	WaivedRequirements []certificate.Requirement
 
 	// deniedRequirements combines the reviewers of the satisfied permits, unless IsAllowed.
 	deniedRequirements []certificate.Requirement
@@ -335,7 +337,7 @@ func combinePermits(permits []*rule, request *Request) Result {
 	result.ValiditySeconds = cmp.Or(result.ValiditySeconds, uint32(DefaultValidity/time.Second))
 	result.ReviewSeconds = cmp.Or(result.ReviewSeconds, uint32(DefaultReviewPeriod/time.Second))
 	if request.BreakGlass {
-		result.Reason, result.Requirements = certificate.ReasonBreakGlass, nil
+		result.Reason, result.WaivedRequirements, result.Requirements = certificate.ReasonBreakGlass, result.Requirements, nil
 	}
 	return result
 }

@@ -305,6 +305,7 @@ func (r *Result) merge(other *Result) {
 		}
 	}
 	r.Requirements = mergeRequirements(r.Requirements, other.Requirements)
+	r.WaivedRequirements = mergeRequirements(r.WaivedRequirements, other.WaivedRequirements)
 	if err := checkReviewerCount(r.Requirements); err != nil {
 		*r = Result{Reason: certificate.ReasonPolicyError, PolicyIDs: r.PolicyIDs, Errors: []string{err.Error()}}
 	}

@@ -49,6 +49,8 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 		return e.decideUse(principal, input)
 	case certificate.RequestResult:
 		return e.decideResult(request)
+	case certificate.RequestAcknowledge:
+		return e.decideAcknowledgment(principal, request)
 	case certificate.RequestEvidence:
 		if index, ok := e.members.findEarlierEvidence(input.evidence, e.Rules()); ok {
 			return denyBecauseOf(certificate.ReasonAlreadyConvicted, index)
@@ -118,6 +120,9 @@ func (e *executor) concludeAction(request *certificate.Request, result *verdict)
 	decision := certificate.Decision{
 		Outcome: certificate.OutcomeApproved, Reason: result.Reason, PolicyIDs: result.PolicyIDs, Attempts: result.Attempts,
 		ValiditySeconds: e.addWaitSeconds(request, policy.MinSeconds(result.ValiditySeconds, request.ValiditySeconds)),
+	}
+	if e.needsAcknowledgment(request) {
+		decision.Acknowledgment = newAcknowledgmentTerm(result)
 	}
 	if result.fleet != nil {
 		return e.concludeFleet(request, result.fleet, decision)

@@ -258,9 +258,10 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "rules5Index", "switchRecords",
 			"approverScanReports", "approverScanLength", "recentApprovals", "singleUses", "searchRoots", "openAttempts", "retriableFleetCount",
 		},
-		"ends only approvals, which are not inherited":      {"discontinuityReports", "discontinuityIndex"},
-		"describes the clocks of the predecessor's members": {"timeLagReports", "timeLag"},
-		"limits only the load on the predecessor's members": {"proposers", "recheckStatements"},
+		"cites entries of the predecessor's log, whose report lists them, and denies nothing": {"unacknowledged"},
+		"ends only approvals, which are not inherited":                                        {"discontinuityReports", "discontinuityIndex"},
+		"describes the clocks of the predecessor's members":                                   {"timeLagReports", "timeLag"},
+		"limits only the load on the predecessor's members":                                   {"proposers", "recheckStatements"},
 	}
 	isListed := map[string]bool{}
 	for _, names := range fieldsByReason {

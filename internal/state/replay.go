@@ -86,7 +86,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 	}
 	// Most entries change nothing but the window, and need no parsing.
 	isInert := summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction &&
-		summary.Outcome != certificate.OutcomePending && !summary.HasEffects && !summary.IsFleet()
+		summary.Outcome != certificate.OutcomePending && !summary.HasEffects && !summary.BreakGlass && !summary.IsFleet()
 	if !isInert && !e.replaySingleUse(&summary) && !e.replayResult(&summary) {
 		if err := e.parseAndApply(encoded, summary.Request); err != nil {
 			return err
@@ -198,6 +198,9 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 		if pending != nil {
 			e.recordUnnamedApprovers(pending, decision)
 		}
+		if decision.Acknowledgment != nil {
+			e.recordBreakGlassUse(request, decision.Acknowledgment)
+		}
 		if request.IsFleet() {
 			return e.applyFleetApproval(input, decision)
 		}
@@ -221,6 +224,8 @@ func (e *executor) applyAccepted(input *Input, decision *certificate.Decision) e
 		return e.applyUse(input)
 	case certificate.RequestResult:
 		return e.applyResult(request, decision.Attempts)
+	case certificate.RequestAcknowledge:
+		return e.applyAcknowledgment(request)
 	case certificate.RequestUpload:
 		e.applyUpload(request)
 	case certificate.RequestGovernance:

@@ -42,6 +42,7 @@ var snapshotSections = []snapshotSection{
 	discontinuityReportSection,
 	timeLagSection,
 	timeLagReportSection,
+	unacknowledgedSection,
 }
 
 // newTableSection returns the section whose body is table<V>.

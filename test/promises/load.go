@@ -27,6 +27,8 @@ var scenarios = []struct {
 	{10, (*recorder).readAfterStalenessLimit},
 	{1, (*recorder).raceReviews},
 	{1, (*recorder).raceRedemptions},
+	{0.5, (*recorder).raceAttempts},
+	{0.25, (*recorder).raceAcknowledgments},
 	{1, (*recorder).raceForQuota},
 	{1, (*recorder).raceForLease},
 	{0.5, (*recorder).sendInvalidRequest},
@@ -279,7 +281,7 @@ func (r *recorder) raceUses(ctx context.Context, approval *client.Result) {
 		return
 	}
 	signUse := func(signer client.Signer, kind certificate.RequestKind) *certificate.Request {
-		return r.signRequest(signer, *mustSucceed(certificate.NewApprovalRequest(kind, approval.Certificate)))
+		return r.signRequest(signer, drawUse(kind, approval, ""))
 	}
 	r.submitConcurrently(ctx,
 		signUse(drawSigner(devicePrefix), certificate.RequestRedeem), signUse(drawSigner(devicePrefix), certificate.RequestRedeem),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"path"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ const (
 	quotaCount             = 3
 	quotaPeriod            = 5 * time.Second
 	firmwareReviewPeriod   = 15 * time.Second
+	resultPeriod           = 24 * time.Hour
 	governanceReviewPeriod = 7 * 24 * time.Hour
 )
 
@@ -58,6 +60,7 @@ type unusedApproval struct {
 	resources         []string
 	notBefore, expiry certificate.Timestamp
 	reviewers         []string
+	request           *certificate.Request
 }
 
 type lease struct {
@@ -67,6 +70,9 @@ type lease struct {
 
 // model is a sequential specification of the council under policy.cedar, written from the manual.
 type model struct {
+	followUps
+	// index and now are those of the current entry.
+	index       uint64
 	now         certificate.Timestamp
 	isSuspended map[string]bool
 	periods     map[string]certificate.Period
@@ -89,6 +95,7 @@ type model struct {
 
 func newModel() *model {
 	return &model{
+		followUps:   newFollowUps(),
 		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvals: map[requestKey]unusedApproval{},
 		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
 		statusChangeCounts: map[string]int{}, periods: map[string]certificate.Period{}, timeLags: map[certificate.MemberID]time.Duration{},
@@ -101,7 +108,7 @@ func (c *checker) checkDecisions() {
 	m := newModel()
 	m.membershipSequence = c.genesis.Sequence()
 	for index, entry := range c.entries {
-		m.now = entry.Time
+		m.index, m.now, m.expectedAttempts = uint64(index), entry.Time, 0
 		if entry.Statement != nil && entry.Statement.Kind == certificate.KindTimeLag {
 			m.applyTimeLag(entry.Statement, c.genesis.FaultLimit())
 		}
@@ -111,6 +118,9 @@ func (c *checker) checkDecisions() {
 		expected := m.applyEntry(entry)
 		actual := prediction{entry.Decision.Outcome, time.Duration(entry.Decision.ValiditySeconds) * time.Second}
 		c.Expect(checkDecision, actual == expected, "entry %d (%v) is %v for the reason %v, expected %v", index, entry.Request.Kind, actual, entry.Decision.Reason, expected)
+		needsAcknowledgment := expected.Outcome == certificate.OutcomeApproved && entry.Request.BreakGlass
+		c.Expect(checkDecision, int(entry.Decision.Attempts) == m.expectedAttempts && (entry.Decision.Acknowledgment != nil) == needsAcknowledgment,
+			"entry %d has %d attempts and the acknowledgment term %v, expected %d and one: %t", index, entry.Decision.Attempts, entry.Decision.Acknowledgment, m.expectedAttempts, needsAcknowledgment)
 	}
 	for key, pending := range m.pending {
 		// Expiries are logged a bounded number per block, so they may trail their deadline.
@@ -135,12 +145,17 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		result = m.decideReview(request)
 	case request.Kind == certificate.RequestRedeem, request.Kind == certificate.RequestRevoke:
 		result = m.decideUse(request)
+	case request.Kind == certificate.RequestResult:
+		result = m.decideResult(request)
+	case request.Kind == certificate.RequestAcknowledge:
+		result = m.decideAcknowledgment(request)
 	case request.Kind == certificate.RequestGovernance:
 		result = m.decideGovernance(request)
 	}
 	if result.Outcome == certificate.OutcomeApproved {
 		result.Validity += max(0, request.NotBefore.Sub(m.now)).Truncate(time.Second)
-		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), request.NotBefore, m.now.Add(result.Validity), entry.Decision.Reviewers}
+		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), request.NotBefore, m.now.Add(result.Validity), entry.Decision.Reviewers, request}
+		m.recordTerms(request)
 	}
 	if result == accepted && request.Kind == certificate.RequestGovernance {
 		for _, change := range getChanges(request) {
@@ -195,7 +210,7 @@ func (m *model) isPermitted(request *certificate.Request, resource string) bool 
 	case "valve.open":
 		return request.BreakGlass || max(m.freezeExpiries[resource], m.freezeExpiries[path.Dir(resource)]) <= m.now
 	}
-	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end", "list.scan"}, request.Action)
+	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end", "list.scan", "pump.flash"}, request.Action)
 }
 
 // decideLongLease gives the flooder at least the shared rows, and at most its reserved rows too. Between these bounds
@@ -284,9 +299,20 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	}
 	// A request without a resource uses all that are left.
 	isUsed := func(resource string) bool { return request.Resource == "" || resource == request.Resource }
-	if !isPermitted || m.now >= approval.expiry || !slices.ContainsFunc(approval.resources, isUsed) {
+	if !isPermitted || m.now >= approval.expiry {
 		return denied
 	}
-	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.notBefore, approval.expiry, approval.reviewers}
+	endsAttempts := request.Kind == certificate.RequestRevoke && m.endFurtherAttempts(request)
+	if !endsAttempts && !slices.ContainsFunc(approval.resources, isUsed) {
+		return denied
+	}
+	approval.resources = slices.DeleteFunc(approval.resources, isUsed)
+	m.approvals[key] = approval
+	if request.Kind == certificate.RequestRedeem {
+		return m.startAttempt(request, approval.request)
+	}
+	if count := m.redemptionCounts[key][cmp.Or(request.Resource, approval.request.Resource)]; count > 0 {
+		m.expectedAttempts = flashAttemptCount - count // those that the revocation ends
+	}
 	return accepted
 }

@@ -128,6 +128,23 @@ var plantedViolations = []struct {
 	{"quota exceeded", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAction, certificate.ReasonQuotaExhausted) }},
 	{"fleet redeemed for another resource", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestRedeem, certificate.ReasonResourceNotApproved) }},
 	{"second redemption accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestRedeem, certificate.ReasonAlreadyRedeemed) }},
+	{"second redemption by citation accepted", checkDecision, func(m *mutator) {
+		index := m.findEntry(func(entry *certificate.Entry) bool {
+			return entry.Decision.Reason == certificate.ReasonAlreadyRedeemed && entry.Request.HasCitation()
+		})
+		entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
+		entry.Decision = certificate.Decision{Outcome: certificate.OutcomeAccepted, Reason: certificate.ReasonPermitted}
+		m.Log[index] = entry.Encode()
+	}},
+	{"result of another principal accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestResult, certificate.ReasonNotRedeemer) }},
+	{"second result accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestResult, certificate.ReasonNoOpenAttempt) }},
+	{"failure leaves an attempt too many", checkDecision, func(m *mutator) {
+		index := m.findEntry(func(entry *certificate.Entry) bool { return entry.Decision.Attempts > 0 && entry.Request.Report != nil })
+		entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
+		entry.Decision.Attempts++
+		m.Log[index] = entry.Encode()
+	}},
+	{"requester acknowledges", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAcknowledge, certificate.ReasonSelfReview) }},
 	{"engineer governs", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestGovernance, certificate.ReasonNotAdministrator) }},
 	{"invalid change set accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestGovernance, certificate.ReasonInvalidChange) }},
 	{"break-glass without a permit", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAction, certificate.ReasonBreakGlassNotGranted) }},

@@ -53,3 +53,7 @@ permit (
 @validity("1m")
 permit (principal in Role::"engineer", action == Action::"list.scan", resource)
 when { context.items.contains(0) };
+
+@attempts("3")
+@validity("1m")
+permit (principal in Role::"engineer", action == Action::"pump.flash", resource);

@@ -86,6 +86,8 @@ function createFields(entry, hasButtons) {
     "Signed with": entry.signed_with,
     "Not before (UTC)": entry.not_before,
     "Expires (UTC)": entry.expires_at,
+    "Acknowledgment": createProse(entry.acknowledgment),
+    "To acknowledge": entry.acknowledge_command && createElement("code", {}, entry.acknowledge_command),
     "History": entry.history && createHistory(entry, entry.history),
     "To approve": !hasButtons && entry.review_command && createCommand(entry, "approve"),
     "To deny": !hasButtons && entry.review_command && createCommand(entry, "deny"),

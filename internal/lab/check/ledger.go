@@ -156,6 +156,8 @@ func (l *Ledger) CheckDecisions(records []*record.Record, report *Report) {
 	isChecked := map[uint64]bool{}
 	for _, current := range records {
 		switch {
+		case current.Class == record.Result:
+			l.checkResultRecord(current, report)
 		case current.Use != nil:
 			l.checkUseRecord(current, report)
 		case !current.IsCertified():

@@ -36,12 +36,18 @@ type approvalState struct {
 	digest certificate.Hash
 	// uses is in log order.
 	uses []acceptedUse
+	attemptState
 }
 
 // findEarlierUse returns the use that leaves nothing of resource, or of the whole approval if resource is empty.
-func (a *approvalState) findEarlierUse(resource string) (earlier acceptedUse, isUsed bool) {
-	for i, use := range a.uses {
-		isLastResource := resource == "" && i+1 == max(1, a.resources.Len())
+func (a *approvalState) findEarlierUse(resource string, isRevocation bool) (earlier acceptedUse, isUsed bool) {
+	usedCount := 0
+	for _, use := range a.uses {
+		if !a.isObstacle(use, isRevocation) {
+			continue
+		}
+		usedCount++
+		isLastResource := resource == "" && usedCount == max(1, a.resources.Len())
 		if use.resource == resource || use.resource == "" || isLastResource {
 			return use, true
 		}
@@ -59,7 +65,7 @@ func (a *approvalState) addUse(use acceptedUse, usedAt certificate.Timestamp) er
 	case usedAt >= a.expiry:
 		return fmt.Errorf("the approval at index %d had expired", a.index)
 	}
-	earlier, isUsed := a.findEarlierUse(use.resource)
+	earlier, isUsed := a.findEarlierUse(use.resource, use.isRevocation)
 	switch {
 	case isUsed && earlier.isRevocation:
 		return fmt.Errorf("entry %d had revoked it", earlier.index)
@@ -76,7 +82,9 @@ func describeAcceptedUse(accepted *record.Record) acceptedUse {
 
 // checkUseResponses checks from the responses alone that each accepted use was the first of a certified, unexpired approval.
 func checkUseResponses(records []*record.Record, report *Report) {
-	accepted := record.Select(records, func(current *record.Record) bool { return current.Use != nil && current.Outcome == record.Accepted })
+	accepted := record.Select(records, func(current *record.Record) bool {
+		return current.Use != nil && current.Class != record.Result && current.Outcome == record.Accepted
+	})
 	if len(accepted) == 0 {
 		return
 	}
@@ -95,17 +103,19 @@ func checkUseResponses(records []*record.Record, report *Report) {
 	}
 }
 
-// followUses records the approval in entry, or checks the decision of the use in it.
+// followUses records the approval in entry, or checks the decision of the use, result or acknowledgment in it.
 func (l *Ledger) followUses(index uint64, entry *certificate.Entry, report *Report) {
 	request := entry.Request
 	key := record.Key{Principal: request.Principal, ID: request.ID}
 	if entry.IsApproval() {
 		l.approvals[key] = &approvalState{index: index, resource: request.Resource, resources: request.Resources, expiry: entry.ExpiresAt(), digest: request.Digest()}
+		l.approvals[key].attemptState = attemptState{attemptLimit: int(entry.Decision.Attempts), needsAcknowledgment: entry.Decision.Acknowledgment != nil}
 	}
-	if !request.Kind.IsUse() {
+	isReport := request.Kind == certificate.RequestResult || request.Kind == certificate.RequestAcknowledge
+	if !request.Kind.IsUse() && (!isReport || entry.Decision.Outcome != certificate.OutcomeAccepted) {
 		return
 	}
-	if !request.IsFleetUse() {
+	if !isReport && !request.IsFleetUse() {
 		l.checkCitation(index, request, report)
 	}
 	cited := record.Key{Principal: request.Target.Principal, ID: request.Target.ID}
@@ -117,12 +127,16 @@ func (l *Ledger) followUses(index uint64, entry *certificate.Entry, report *Repo
 		use.resource = approval.resource
 	}
 	switch reason := entry.Decision.Reason; {
+	case isReport:
+		followReport(index, entry, approval, report)
 	case entry.Decision.Outcome == certificate.OutcomeAccepted:
 		err := approval.addUse(use, entry.Time)
-		report.Expect(SingleUse, err == nil, "entry %d accepts a use of %s, but %v", index, cited, err)
+		if report.Expect(SingleUse, err == nil, "entry %d accepts a use of %s, but %v", index, cited, err) {
+			approval.followAttempts(use, entry)
+		}
 	case approval == nil:
 	case reason == certificate.ReasonAlreadyRedeemed || reason == certificate.ReasonApprovalRevoked:
-		_, isUsed := approval.findEarlierUse(use.resource)
+		_, isUsed := approval.findEarlierUse(use.resource, use.isRevocation)
 		report.Expect(SingleUse, isUsed, "entry %d denies a use of %s as %s, but no entry had used it", index, cited, reason)
 	}
 }

@@ -45,6 +45,8 @@ type Options struct {
 	Rate float64
 	// RedeemFraction is the share of the approvals that devices redeem, in entries besides the RequestCount requests.
 	RedeemFraction float64
+	// HasResults adds an entry for the result of each redemption.
+	HasResults bool
 	// Lags lists extra templates, each that many requests behind the end.
 	Lags []uint64
 	Seed uint64
@@ -71,6 +73,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the rate is %v, expected above 0 and at most %d", o.Rate, maxRate)
 	case !(o.RedeemFraction >= 0 && o.RedeemFraction <= 1):
 		return fmt.Errorf("the redeemed fraction is %v, expected 0 to 1", o.RedeemFraction)
+	case o.HasResults && (o.RedeemFraction == 0 || o.Rate*o.RedeemFraction > maxRedemptionRate/2):
+		return fmt.Errorf("with results, the rate times the redeemed fraction is %v, expected above 0 and at most %d", o.Rate*o.RedeemFraction, maxRedemptionRate/2)
 	case o.Rate*o.RedeemFraction > maxRedemptionRate:
 		return fmt.Errorf("the rate times the redeemed fraction is %v, expected at most %d", o.Rate*o.RedeemFraction, maxRedemptionRate)
 	case float64(o.RequestCount)/o.Rate > maxDuration.Seconds():
@@ -167,7 +171,7 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 func writeBatches(writer *chainWriter, batches <-chan *batch, councilDirectory string, options *Options) error {
 	lastReport, commitBlocks := time.Now(), writer.commitBlocks
 	if options.RedeemFraction > 0 {
-		mix := workload.UseMix{Fraction: options.RedeemFraction, MaxDelay: workload.MaxUseDelay}
+		mix := workload.UseMix{Fraction: options.RedeemFraction, MaxDelay: workload.MaxUseDelay, HasResults: options.HasResults}
 		commitBlocks = (&redeemer{writer: writer, mix: mix, workerCount: options.WorkerCount}).commitBlocks
 	}
 	for next := range batches {

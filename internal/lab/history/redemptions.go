@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,8 @@ type redemption struct {
 	dueAt certificate.Timestamp
 	// approval has only Entry and Index.
 	approval *certificate.Certificate
+	// result, unless nil, is planned in place of a redemption. approval then has only the index of that redemption.
+	result *certificate.Request
 }
 
 // redeemer adds to each batch the redemptions of the approvals of earlier ones. It runs
@@ -81,16 +84,20 @@ func mergeRedemptions(sorted, added []redemption) []redemption {
 // planBlock counts the delays from startTime.
 func (r *redeemer) planBlock(block *certificate.Block, startTime certificate.Timestamp) (planned []redemption, err error) {
 	for offset, encoded := range block.Entries {
-		if summary, err := certificate.PeekEntry(encoded); err != nil || summary.Outcome != certificate.OutcomeApproved {
+		if summary, err := certificate.PeekEntry(encoded); err != nil || summary.Outcome != certificate.OutcomeApproved && !summary.AnnouncesResult() {
 			continue // the state machine has accepted every entry
 		}
 		entry, err := certificate.ParseEntry(encoded)
 		if err != nil {
 			return nil, err
 		}
+		if entry.AwaitsResult() {
+			planned = append(planned, planResult(entry, block.FirstIndex()+uint64(offset), r.mix, startTime))
+			continue
+		}
 		for _, use := range r.mix.PlanRedemptions(entry.Request) {
 			approval := &certificate.Certificate{Entry: encoded, Index: block.FirstIndex() + uint64(offset)}
-			planned = append(planned, redemption{use, startTime.Add(use.Delay), approval})
+			planned = append(planned, redemption{use, startTime.Add(use.Delay), approval, nil})
 		}
 	}
 	return planned, nil
@@ -114,7 +121,7 @@ func (r *redeemer) addDueRedemptions(blocks []*certificate.Block) error {
 		block.Entries = append(block.Entries, make([][]byte, dueCount)...)
 		for i, due := range r.waiting[:dueCount] {
 			group.Go(func() (err error) {
-				block.Entries[requestCount+i], err = due.buildEntry(r.writer.council.ID(), committed, block.Time)
+				block.Entries[requestCount+i], err = due.buildEntry(r.writer.council.ID(), committed, block.Time, r.mix.HasResults)
 				return err
 			})
 		}
@@ -124,13 +131,24 @@ func (r *redeemer) addDueRedemptions(blocks []*certificate.Block) error {
 }
 
 // buildEntry decides against the state before the batch, which is right because no approval is redeemed twice.
-func (r redemption) buildEntry(councilID certificate.Hash, committed *state.Directory, blockTime certificate.Timestamp) ([]byte, error) {
-	request, err := certificate.NewCitingUseRequest(certificate.RequestRedeem, r.approval, r.Resource)
-	if err != nil {
-		return nil, err
+func (r redemption) buildEntry(councilID certificate.Hash, committed *state.Directory, blockTime certificate.Timestamp, announcesResult bool) (_ []byte, err error) {
+	request := r.result
+	if request == nil {
+		if request, err = certificate.NewCitingUseRequest(certificate.RequestRedeem, r.approval, r.Resource); err != nil {
+			return nil, err
+		}
+		if announcesResult {
+			request.Justification = certificate.ResultAnnouncement
+		}
+	}
+	// A real ID is random, so that of a result must not compress against its redemption's.
+	random := [10]byte(request.Target.Digest[:10])
+	if announcesResult {
+		hash := sha256.Sum256(append(request.Target.Digest[:], byte(request.Kind)))
+		random = [10]byte(hash[:])
 	}
 	device := workload.GetPopulation().Devices[r.DeviceIndex]
-	request.Principal, request.ID = device.Name, certificate.MakeRequestID(blockTime.Time(), [10]byte(request.Target.Digest[:10]))
+	request.Principal, request.ID = device.Name, certificate.MakeRequestID(blockTime.Time(), random)
 	if err := request.Sign(councilID, device); err != nil {
 		return nil, err
 	}
@@ -139,7 +157,7 @@ func (r redemption) buildEntry(councilID certificate.Hash, committed *state.Dire
 		return nil, err
 	}
 	if decision := explanation.Decision; decision.Outcome != certificate.OutcomeAccepted {
-		return nil, fmt.Errorf("the redemption of entry %d is denied as %s, which a history cannot have", r.approval.Index, decision.Reason)
+		return nil, fmt.Errorf("the %s request for entry %d is denied as %s, which a history cannot have", request.Kind, r.approval.Index, decision.Reason)
 	}
 	return certificate.AppendRequestEntry(nil, certificate.EntryRequest, blockTime, request.Encode(), &explanation.Decision), nil
 }

@@ -27,6 +27,22 @@ func TestHistoryWithRedemptionsIsValid(t *testing.T) {
 	}
 }
 
+func TestHistoryWithResultsIsValid(t *testing.T) {
+	options := Options{RequestCount: 1200, Rate: 2, RedeemFraction: 0.5, HasResults: true}
+	directory := generateCouncil(t, 4, options)
+	require.NoError(t, installTemplates(directory, nil, options.layout))
+	local, member := openLedger(t, directory, 0, options.layout)
+	addedCount := int(reexecuteLog(t, local, member) - options.RequestCount - 1)
+
+	var report check.Report
+	check.Logs(member.Council, []check.MemberLog{{Size: local.Store.Tip().Header.LogSize, ReadEntries: local.Store.ReadEntries}}, &report)
+	require.Equal(t, "the violation count", report.ViolationCount, 0)
+	// A redemption has two checks, and a result one.
+	if resultCount := 2*addedCount - report.Checks[check.SingleUse].CaseCount; resultCount < 300 || 2*resultCount > addedCount {
+		t.Errorf("%d of the %d added entries are results, expected nearly half", resultCount, addedCount)
+	}
+}
+
 func TestMergeKeepsRedemptionsSorted(t *testing.T) {
 	listRedemptions := func(dueTimes ...certificate.Timestamp) (listed []redemption) {
 		for _, dueAt := range dueTimes {

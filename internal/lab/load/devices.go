@@ -72,7 +72,7 @@ func NewDevices(recorder *Recorder, requesters []SiteClient, mix workload.UseMix
 	for index, principal := range workload.GetPopulation().Devices {
 		shared, signer := d.clients[index%len(d.clients)], newUseSigner(principal, council.ID())
 		guard := enforce.New(shared.Client, signer, pinPath)
-		guard.OmitsResults = true
+		guard.OmitsResults = !mix.HasResults
 		d.devices = append(d.devices, &device{shared, signer, guard})
 	}
 	return d, nil
@@ -221,6 +221,24 @@ func (d *Devices) redeemApproval(approved *certificate.Request, encoded []byte, 
 		result.Outcome, result.Error = classifyError(err), err.Error()
 	default:
 		result.Outcome, result.Use.Index = record.Accepted, redeemed.RedemptionIndex
+	}
+	d.recorder.AddRecords([]*record.Record{result})
+	if err == nil && redeemed.AwaitsResult() {
+		duration, exitCode := d.mix.PlanResult(approved.ID, use.Resource)
+		d.schedule(duration, func(scheduled time.Time) { d.reportResult(redeemer, redeemed, exitCode, scheduled) })
+	}
+}
+
+func (d *Devices) reportResult(redeemer *device, redeemed *enforce.Approval, exitCode int, scheduled time.Time) {
+	ctx, cancel := context.WithDeadline(context.Background(), scheduled.Add(d.timeout))
+	defer cancel()
+	_, err := redeemer.guard.ReportResult(ctx, redeemed, enforce.Result{HasSucceeded: exitCode == 0, ExitCode: exitCode})
+	result := redeemer.signer.describeResult(redeemed.Request, redeemer.client.Site, scheduled)
+	result.Class, result.Outcome, result.Use.Index = record.Result, record.Accepted, redeemed.RedemptionIndex
+	if errors.Is(err, enforce.ErrResultDenied) {
+		result.Outcome, result.Error = record.Denied, err.Error()
+	} else if err != nil {
+		result.Outcome, result.Error = classifyError(err), err.Error()
 	}
 	d.recorder.AddRecords([]*record.Record{result})
 }

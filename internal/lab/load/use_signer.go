@@ -22,10 +22,11 @@ type useSigner struct {
 	signedIDs map[citation][]certificate.RequestID
 }
 
-// citation identifies one use among those of a signer. resource is empty unless the approval is a fleet.
+// citation identifies one use among those of a signer. resource is empty unless the approval is a fleet, or isResult.
 type citation struct {
 	approval record.Key
 	resource string
+	isResult bool
 }
 
 func newUseSigner(signer client.Signer, councilID certificate.Hash) *useSigner {
@@ -44,7 +45,7 @@ func (s *useSigner) Sign(message []byte) ([64]byte, error) {
 	if err != nil {
 		return signature, err
 	}
-	cited := citation{record.Key{Principal: request.Target.Principal, ID: request.Target.ID}, request.Resource}
+	cited := citation{record.Key{Principal: request.Target.Principal, ID: request.Target.ID}, request.Resource, request.Report != nil}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.signedIDs[cited] = append(s.signedIDs[cited], request.ID)
@@ -53,15 +54,25 @@ func (s *useSigner) Sign(message []byte) ([64]byte, error) {
 
 // describeUse returns the record, without class and outcome, of the use of approved that has just ended.
 func (s *useSigner) describeUse(approved *certificate.Request, resource, site string, scheduled time.Time) *record.Record {
-	start := certificate.TimestampOf(scheduled)
-	result := &record.Record{
-		Principal: s.Principal(), Action: approved.Action, Resource: resource, Site: site,
-		Scheduled: start, Completed: start.Add(time.Since(scheduled)),
-		Use: &record.Use{Approval: record.Key{Principal: approved.Principal, ID: approved.ID}},
-	}
-	cited := citation{approval: result.Use.Approval}
+	cited := citation{approval: record.Key{Principal: approved.Principal, ID: approved.ID}}
 	if approved.IsFleet() {
 		cited.resource = resource
+	}
+	return s.describeCitation(cited, approved.Action, resource, site, scheduled)
+}
+
+// describeResult is describeUse for the result of approved, which is narrowed to one resource.
+func (s *useSigner) describeResult(approved *certificate.Request, site string, scheduled time.Time) *record.Record {
+	cited := citation{record.Key{Principal: approved.Principal, ID: approved.ID}, approved.Resource, true}
+	return s.describeCitation(cited, approved.Action, approved.Resource, site, scheduled)
+}
+
+func (s *useSigner) describeCitation(cited citation, action, resource, site string, scheduled time.Time) *record.Record {
+	start := certificate.TimestampOf(scheduled)
+	result := &record.Record{
+		Principal: s.Principal(), Action: action, Resource: resource, Site: site,
+		Scheduled: start, Completed: start.Add(time.Since(scheduled)),
+		Use: &record.Use{Approval: cited.approval},
 	}
 	s.mutex.Lock()
 	ids := s.signedIDs[cited]

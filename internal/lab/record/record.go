@@ -58,6 +58,8 @@ const (
 	// Contested is a redemption that competes with another use, or follows the expiry.
 	Contested Class = "contested"
 	Revoke    Class = "revoke"
+	// Result reports how the action of an accepted redemption ended. Use.Index is that of the redemption.
+	Result Class = "result"
 	// Forged is the redemption of a denial whose certificate was altered to approve.
 	Forged Class = "forged"
 )

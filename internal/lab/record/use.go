@@ -2,7 +2,7 @@ package record
 
 import "github.com/bulwark-council/bulwark/certificate"
 
-// Use describes a redemption or a revocation. Package enforce keeps the certificate
+// Use describes a redemption, a revocation or a result. Package enforce keeps the certificate
 // of a redemption to itself, so the record of a use has no Decision.
 type Use struct {
 	// Approval is the cited request. Record.Resource is empty for the revocation of all its resources.
@@ -21,7 +21,9 @@ type Use struct {
 }
 
 // IsUse reports whether records of this class have a Use.
-func (c Class) IsUse() bool { return c == Redeem || c == Contested || c == Revoke || c == Forged }
+func (c Class) IsUse() bool {
+	return c == Redeem || c == Contested || c == Revoke || c == Result || c == Forged
+}
 
 // IsFollowUp reports whether requests of this class are sent because of an earlier response, and so also after the load's duration.
 func (c Class) IsFollowUp() bool { return c == Retry || c == Review || c == Reviewed || c.IsUse() }

@@ -22,6 +22,7 @@ const (
 	// These are shares of the approvals and of the redemptions.
 	revokedFraction   = 0.01
 	secondUseFraction = 0.01
+	failedFraction    = 0.02
 
 	maxFleetSize   = 20
 	reviewedAction = "firmware.push"
@@ -52,6 +53,8 @@ type UseMix struct {
 	Fraction float64
 	// MaxDelay bounds the time from an approval to its use, and from a pending entry to its last review.
 	MaxDelay time.Duration
+	// HasResults means that a device reports the result of each accepted redemption.
+	HasResults bool
 }
 
 // Use is a redemption or a revocation.
@@ -139,10 +142,22 @@ func (m UseMix) PlanRedemptions(approved *certificate.Request) (uses []Use) {
 	random := newRequestRandom(approved.ID, "redemptions")
 	for resource := range approved.AllResources() {
 		if random.Float64() < m.Fraction {
-			uses = append(uses, Use{Delay: m.drawDelay(random), DeviceIndex: int(hashText(resource) % DeviceCount), Resource: resource})
+			uses = append(uses, Use{Delay: m.drawDelay(random), DeviceIndex: GetDeviceIndex(resource), Resource: resource})
 		}
 	}
 	return uses
+}
+
+// GetDeviceIndex returns the index in Population.Devices of the device of resource.
+func GetDeviceIndex(resource string) int { return int(hashText(resource) % DeviceCount) }
+
+// PlanResult returns the duration and the exit code of the action that the approval of the request id permits on resource.
+func (m UseMix) PlanResult(id certificate.RequestID, resource string) (duration time.Duration, exitCode int) {
+	random := newRequestRandom(id, "result of "+resource)
+	if random.Float64() < failedFraction {
+		exitCode = 1 + random.IntN(3)
+	}
+	return m.drawDelay(random), exitCode
 }
 
 // PlanUses is PlanRedemptions with a few second uses, revocations and uses after the expiry.

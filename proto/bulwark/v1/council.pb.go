@@ -987,7 +987,7 @@ type GetHistoryRequest struct {
 	// so that members agree on them. A member with fewer entries is not ready.
 	FleetEndIndex uint64 `protobuf:"varint,3,opt,name=fleet_end_index,json=fleetEndIndex,proto3" json:"fleet_end_index,omitempty"`
 	// Also returns the requests of the kinds that a client of the first four releases cannot
-	// parse, such as results, and describes them in Progress. fleet_end_index also limits results.
+	// parse, which are results and acknowledgments, and describes them in Progress. fleet_end_index also limits results.
 	IncludesRules5Requests bool `protobuf:"varint,4,opt,name=includes_rules5_requests,json=includesRules5Requests,proto3" json:"includes_rules5_requests,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -1166,8 +1166,12 @@ type Progress struct {
 	ExitCodes     []int32 `protobuf:"zigzag32,15,rep,packed,name=exit_codes,json=exitCodes,proto3" json:"exit_codes,omitempty"`
 	// A redemption lacks the result that it announced, and the time to report it has ended.
 	IsResultPeriodOver bool `protobuf:"varint,16,opt,name=is_result_period_over,json=isResultPeriodOver,proto3" json:"is_result_period_over,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The request is a use of break-glass that can be acknowledged now.
+	AwaitsAcknowledgment bool `protobuf:"varint,17,opt,name=awaits_acknowledgment,json=awaitsAcknowledgment,proto3" json:"awaits_acknowledgment,omitempty"`
+	// It is one without an acknowledgment, whose deadline has passed.
+	IsAcknowledgmentOverdue bool `protobuf:"varint,18,opt,name=is_acknowledgment_overdue,json=isAcknowledgmentOverdue,proto3" json:"is_acknowledgment_overdue,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1308,6 +1312,20 @@ func (x *Progress) GetExitCodes() []int32 {
 func (x *Progress) GetIsResultPeriodOver() bool {
 	if x != nil {
 		return x.IsResultPeriodOver
+	}
+	return false
+}
+
+func (x *Progress) GetAwaitsAcknowledgment() bool {
+	if x != nil {
+		return x.AwaitsAcknowledgment
+	}
+	return false
+}
+
+func (x *Progress) GetIsAcknowledgmentOverdue() bool {
+	if x != nil {
+		return x.IsAcknowledgmentOverdue
 	}
 	return false
 }
@@ -2160,6 +2178,104 @@ func (x *ListPendingResponse) GetNextIndex() uint64 {
 	return 0
 }
 
+type ListUnacknowledgedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest log index to return.
+	StartIndex    uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnacknowledgedRequest) Reset() {
+	*x = ListUnacknowledgedRequest{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnacknowledgedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnacknowledgedRequest) ProtoMessage() {}
+
+func (x *ListUnacknowledgedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnacknowledgedRequest.ProtoReflect.Descriptor instead.
+func (*ListUnacknowledgedRequest) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListUnacknowledgedRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+// As ListPendingResponse.
+type ListUnacknowledgedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	NextIndex     uint64                 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnacknowledgedResponse) Reset() {
+	*x = ListUnacknowledgedResponse{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnacknowledgedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnacknowledgedResponse) ProtoMessage() {}
+
+func (x *ListUnacknowledgedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnacknowledgedResponse.ProtoReflect.Descriptor instead.
+func (*ListUnacknowledgedResponse) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListUnacknowledgedResponse) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *ListUnacknowledgedResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
 type ListEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartIndex    uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
@@ -2169,7 +2285,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2297,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2310,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -2214,7 +2330,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2342,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2355,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2276,7 +2392,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2404,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2417,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2353,7 +2469,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2481,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2494,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2410,7 +2526,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2538,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2551,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2475,7 +2591,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2603,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2616,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2532,7 +2648,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2660,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2673,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 type GetPolicyResponse struct {
@@ -2586,7 +2702,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2714,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2727,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2703,7 +2819,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2831,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2844,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2757,7 +2873,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2885,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2898,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -2820,7 +2936,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2948,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2961,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Principal) GetName() string {
@@ -2915,7 +3031,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3043,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3056,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Period) GetStartsAtUs() int64 {
@@ -2967,7 +3083,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3095,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3108,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RoleGrant) GetRole() string {
@@ -3028,7 +3144,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3156,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3169,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3110,7 +3226,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3238,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3251,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3164,7 +3280,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3292,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3305,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3222,7 +3338,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3350,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3363,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListOperationsRequest) GetStartName() string {
@@ -3290,7 +3406,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3418,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3431,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
@@ -3346,7 +3462,7 @@ type ActiveOperation struct {
 
 func (x *ActiveOperation) Reset() {
 	*x = ActiveOperation{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3474,7 @@ func (x *ActiveOperation) String() string {
 func (*ActiveOperation) ProtoMessage() {}
 
 func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3487,7 @@ func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
 func (*ActiveOperation) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ActiveOperation) GetResource() string {
@@ -3413,7 +3529,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3541,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3554,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Resource) GetName() string {
@@ -3481,7 +3597,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3609,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3622,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3578,7 +3694,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3706,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3719,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3698,7 +3814,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
 	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\x12)\n" +
-	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xeb\x05\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xdc\x06\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -3719,7 +3835,9 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rattempts_left\x18\x0e \x01(\fR\fattemptsLeft\x12\x1d\n" +
 	"\n" +
 	"exit_codes\x18\x0f \x03(\x11R\texitCodes\x121\n" +
-	"\x15is_result_period_over\x18\x10 \x01(\bR\x12isResultPeriodOverB\x18\n" +
+	"\x15is_result_period_over\x18\x10 \x01(\bR\x12isResultPeriodOver\x123\n" +
+	"\x15awaits_acknowledgment\x18\x11 \x01(\bR\x14awaitsAcknowledgment\x12:\n" +
+	"\x19is_acknowledgment_overdue\x18\x12 \x01(\bR\x17isAcknowledgmentOverdueB\x18\n" +
 	"\x16_active_resource_count\"\xcd\x01\n" +
 	"\x05Cause\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1d\n" +
@@ -3799,6 +3917,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x0fincludes_fleets\x18\x02 \x01(\bR\x0eincludesFleets\x128\n" +
 	"\x18includes_rules5_requests\x18\x03 \x01(\bR\x16includesRules5Requests\"X\n" +
 	"\x13ListPendingResponse\x12\"\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"<\n" +
+	"\x19ListUnacknowledgedRequest\x12\x1f\n" +
+	"\vstart_index\x18\x01 \x01(\x04R\n" +
+	"startIndex\"_\n" +
+	"\x1aListUnacknowledgedResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\"6\n" +
@@ -3936,8 +4061,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x16REASON_UNAUTHENTICATED\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xea\n" +
-	"\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xcf\v\n" +
 	"\x0eCouncilService\x12?\n" +
 	"\x06Submit\x12\x19.bulwark.v1.SubmitRequest\x1a\x1a.bulwark.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulwark.v1.SubmitStreamRequest\x1a .bulwark.v1.SubmitStreamResponse(\x010\x01\x12K\n" +
@@ -3950,7 +4074,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05Prove\x12\x18.bulwark.v1.ProveRequest\x1a\x19.bulwark.v1.ProveResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.bulwark.v1.GetStatusRequest\x1a\x1d.bulwark.v1.GetStatusResponse\x12N\n" +
 	"\vGetIdentity\x12\x1e.bulwark.v1.GetIdentityRequest\x1a\x1f.bulwark.v1.GetIdentityResponse\x12N\n" +
-	"\vListPending\x12\x1e.bulwark.v1.ListPendingRequest\x1a\x1f.bulwark.v1.ListPendingResponse\x12Q\n" +
+	"\vListPending\x12\x1e.bulwark.v1.ListPendingRequest\x1a\x1f.bulwark.v1.ListPendingResponse\x12c\n" +
+	"\x12ListUnacknowledged\x12%.bulwark.v1.ListUnacknowledgedRequest\x1a&.bulwark.v1.ListUnacknowledgedResponse\x12Q\n" +
 	"\fListEvidence\x12\x1f.bulwark.v1.ListEvidenceRequest\x1a .bulwark.v1.ListEvidenceResponse\x12K\n" +
 	"\n" +
 	"ListEvents\x12\x1d.bulwark.v1.ListEventsRequest\x1a\x1e.bulwark.v1.ListEventsResponse\x12?\n" +
@@ -3974,59 +4099,61 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_bulwark_v1_council_proto_goTypes = []any{
-	(Reason)(0),                    // 0: bulwark.v1.Reason
-	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
-	(*Summary)(nil),                // 2: bulwark.v1.Summary
-	(*SubmitRequest)(nil),          // 3: bulwark.v1.SubmitRequest
-	(*SubmitResponse)(nil),         // 4: bulwark.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),    // 5: bulwark.v1.SubmitStreamRequest
-	(*Submission)(nil),             // 6: bulwark.v1.Submission
-	(*SubmitStreamResponse)(nil),   // 7: bulwark.v1.SubmitStreamResponse
-	(*ProvenEntry)(nil),            // 8: bulwark.v1.ProvenEntry
-	(*TaggedRefusal)(nil),          // 9: bulwark.v1.TaggedRefusal
-	(*GetCouncilRequest)(nil),      // 10: bulwark.v1.GetCouncilRequest
-	(*GetCouncilResponse)(nil),     // 11: bulwark.v1.GetCouncilResponse
-	(*GetRequest)(nil),             // 12: bulwark.v1.GetRequest
-	(*GetResponse)(nil),            // 13: bulwark.v1.GetResponse
-	(*GetHistoryRequest)(nil),      // 14: bulwark.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 15: bulwark.v1.GetHistoryResponse
-	(*Progress)(nil),               // 16: bulwark.v1.Progress
-	(*Cause)(nil),                  // 17: bulwark.v1.Cause
-	(*Requirement)(nil),            // 18: bulwark.v1.Requirement
-	(*ProveRequest)(nil),           // 19: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 20: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 21: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 22: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 23: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 24: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 25: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 26: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 27: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 28: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),      // 29: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 30: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),          // 31: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 32: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 33: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 34: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 35: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 36: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 37: bulwark.v1.Principal
-	(*Period)(nil),                 // 38: bulwark.v1.Period
-	(*RoleGrant)(nil),              // 39: bulwark.v1.RoleGrant
-	(*PrincipalKey)(nil),           // 40: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 41: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 42: bulwark.v1.ListResourcesResponse
-	(*ListOperationsRequest)(nil),  // 43: bulwark.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil), // 44: bulwark.v1.ListOperationsResponse
-	(*ActiveOperation)(nil),        // 45: bulwark.v1.ActiveOperation
-	(*Resource)(nil),               // 46: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 47: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 48: bulwark.v1.SearchResponse
-	nil,                            // 49: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 50: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(Reason)(0),                        // 0: bulwark.v1.Reason
+	(*Refusal)(nil),                    // 1: bulwark.v1.Refusal
+	(*Summary)(nil),                    // 2: bulwark.v1.Summary
+	(*SubmitRequest)(nil),              // 3: bulwark.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 4: bulwark.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),        // 5: bulwark.v1.SubmitStreamRequest
+	(*Submission)(nil),                 // 6: bulwark.v1.Submission
+	(*SubmitStreamResponse)(nil),       // 7: bulwark.v1.SubmitStreamResponse
+	(*ProvenEntry)(nil),                // 8: bulwark.v1.ProvenEntry
+	(*TaggedRefusal)(nil),              // 9: bulwark.v1.TaggedRefusal
+	(*GetCouncilRequest)(nil),          // 10: bulwark.v1.GetCouncilRequest
+	(*GetCouncilResponse)(nil),         // 11: bulwark.v1.GetCouncilResponse
+	(*GetRequest)(nil),                 // 12: bulwark.v1.GetRequest
+	(*GetResponse)(nil),                // 13: bulwark.v1.GetResponse
+	(*GetHistoryRequest)(nil),          // 14: bulwark.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),         // 15: bulwark.v1.GetHistoryResponse
+	(*Progress)(nil),                   // 16: bulwark.v1.Progress
+	(*Cause)(nil),                      // 17: bulwark.v1.Cause
+	(*Requirement)(nil),                // 18: bulwark.v1.Requirement
+	(*ProveRequest)(nil),               // 19: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),              // 20: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),           // 21: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 22: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),         // 23: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),        // 24: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),         // 25: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),        // 26: bulwark.v1.ListPendingResponse
+	(*ListUnacknowledgedRequest)(nil),  // 27: bulwark.v1.ListUnacknowledgedRequest
+	(*ListUnacknowledgedResponse)(nil), // 28: bulwark.v1.ListUnacknowledgedResponse
+	(*ListEvidenceRequest)(nil),        // 29: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),       // 30: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),          // 31: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 32: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),              // 33: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),             // 34: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),           // 35: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),          // 36: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),      // 37: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),     // 38: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),                  // 39: bulwark.v1.Principal
+	(*Period)(nil),                     // 40: bulwark.v1.Period
+	(*RoleGrant)(nil),                  // 41: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),               // 42: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),       // 43: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),      // 44: bulwark.v1.ListResourcesResponse
+	(*ListOperationsRequest)(nil),      // 45: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),     // 46: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),            // 47: bulwark.v1.ActiveOperation
+	(*Resource)(nil),                   // 48: bulwark.v1.Resource
+	(*SearchRequest)(nil),              // 49: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),             // 50: bulwark.v1.SearchResponse
+	nil,                                // 51: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                                // 52: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -4041,16 +4168,16 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	17, // 9: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
 	17, // 10: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
 	2,  // 11: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	49, // 12: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	50, // 13: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	37, // 14: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	40, // 15: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	38, // 16: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
-	39, // 17: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
-	38, // 18: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
-	38, // 19: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	46, // 20: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	45, // 21: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	51, // 12: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	52, // 13: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	39, // 14: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	42, // 15: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	40, // 16: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	41, // 17: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	40, // 18: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	40, // 19: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	48, // 20: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	47, // 21: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
 	3,  // 22: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
 	5,  // 23: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
 	10, // 24: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
@@ -4061,34 +4188,36 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	21, // 29: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
 	23, // 30: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
 	25, // 31: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	27, // 32: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	29, // 33: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	31, // 34: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	33, // 35: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	35, // 36: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	41, // 37: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	43, // 38: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
-	47, // 39: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 40: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 41: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 42: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	11, // 43: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 44: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 45: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	20, // 46: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	22, // 47: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	24, // 48: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	26, // 49: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	28, // 50: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	30, // 51: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	32, // 52: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	34, // 53: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	36, // 54: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	42, // 55: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	44, // 56: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
-	48, // 57: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
+	27, // 32: bulwark.v1.CouncilService.ListUnacknowledged:input_type -> bulwark.v1.ListUnacknowledgedRequest
+	29, // 33: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	31, // 34: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	33, // 35: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	35, // 36: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	37, // 37: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	43, // 38: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	45, // 39: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	49, // 40: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 41: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 42: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 43: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	11, // 44: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 45: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 46: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	20, // 47: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	22, // 48: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	24, // 49: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	26, // 50: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	28, // 51: bulwark.v1.CouncilService.ListUnacknowledged:output_type -> bulwark.v1.ListUnacknowledgedResponse
+	30, // 52: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	32, // 53: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	34, // 54: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	36, // 55: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	38, // 56: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	44, // 57: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	46, // 58: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	50, // 59: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	41, // [41:60] is the sub-list for method output_type
+	22, // [22:41] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -4106,7 +4235,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,7 +11,7 @@ const reasons = [
   "reviewer_denied", "review_expired", "cancelled", "not_pending", "digest_mismatch", "self_review", "not_reviewer",
   "already_reviewed", "not_requester", "approval_expired", "already_redeemed", "approval_revoked", "requester_inactive",
   "not_administrator", "missing_part", "invalid_change", "governance_lockout", "already_convicted", "stale_proposal",
-  "resource_not_approved", "no_open_attempt", "not_redeemer",
+  "resource_not_approved", "no_open_attempt", "not_redeemer", "nothing_to_acknowledge",
 ] as const;
 
 /** How far the local clock may be behind the time of an approval, in microseconds. */
@@ -26,9 +26,12 @@ function readTag(reader: Reader): string {
 
 /** Separates the terms of a decision that approves or accepts from the list that a pending one uses for its reviewers. */
 function cutTerms(outcome: Outcome, requirements: { role: string; count: number }[]) {
-  const [term] = requirements;
-  const hasTerms = (outcome === "approved" || outcome === "accepted") && requirements.length === 1 && term?.role === "attempts" && term.count > 0;
-  return hasTerms ? { attempts: term.count, requirements: [] } : { attempts: 0, requirements };
+  const attempts = requirements[0]?.role === "attempts" ? requirements[0].count : 0;
+  const rest = requirements.slice(attempts > 0 ? 1 : 0);
+  const seconds = Number(/^acknowledgment in (0|[1-9]\d*) s$/.exec(rest[0]?.role ?? "")?.[1]);
+  const hasAcknowledgment = seconds < 2 ** 32 && rest.every(({ count }) => count === 1);
+  if ((outcome !== "approved" && outcome !== "accepted") || (rest.length > 0 && !hasAcknowledgment)) return { attempts: 0, acknowledgment: undefined, requirements };
+  return { attempts, acknowledgment: hasAcknowledgment ? { seconds, roles: rest.slice(1).map(({ role }) => role) } : undefined, requirements: [] };
 }
 
 function readDecision(reader: Reader) {

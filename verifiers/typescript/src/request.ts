@@ -1,6 +1,6 @@
 import { concatBytes, decodeText, encodeUint, ensure, hashBytes, InvalidError, Reader } from "./bytes.js";
 
-const requestKinds = ["action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence", "result"] as const;
+const requestKinds = ["action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence", "result", "acknowledge"] as const;
 const maxContextDepth = 8;
 const maxFleetSize = 2000;
 
@@ -113,6 +113,7 @@ function readBody(reader: Reader, kind: (typeof requestKinds)[number], isFleet: 
     case "review":
       return { kind, target: readTarget(reader), approve: reader.readBool() };
     case "cancel":
+    case "acknowledge":
       return { kind, target: readTarget(reader) };
     case "redeem":
     case "revoke":

@@ -30,12 +30,12 @@ function checkResult({ request, decision }: Entry, approved: Entry, approvalInde
 }
 
 /**
- * Returns the outcome of the redemption, revocation or result in `use`. Throws InvalidError unless it cites `approval`,
+ * Returns the outcome of the redemption, revocation, result or acknowledgment in `use`. Throws InvalidError unless it cites `approval`,
  * which the caller has verified, or if a use is accepted outside the use window or for a resource that is not approved.
  */
 export function checkUse(use: Entry, approval: Citation) {
   const { time, request, decision } = use;
-  ensure((request?.kind === "redeem" || request?.kind === "revoke" || request?.kind === "result") && request.target && decision, "entry is no redemption, revocation or result");
+  ensure(request?.target && decision && request.kind !== "review" && request.kind !== "cancel", "entry is no redemption, revocation, result or acknowledgment");
   const approved = parseEntry(approval.entry);
   ensure(approved.request && approved.decision?.outcome === "approved", `entry ${approval.index} is not an approval`);
   ensure(request.target.digest.equals(approved.request.digest), `the ${request.kind} request is for another approval than entry ${approval.index}`);
@@ -45,6 +45,9 @@ export function checkUse(use: Entry, approval: Citation) {
   }
   if (decision.outcome === "accepted" && request.kind === "result") {
     checkResult(use, approved, approval.index);
+  } else if (decision.outcome === "accepted" && request.kind === "acknowledge") {
+    ensure(approved.decision.acknowledgment && decision.relatedIndex === approval.index, `entry ${approval.index} is not the use of break-glass that was acknowledged`);
+    ensure(request.principal !== approved.request.principal, "the requester has acknowledged their own use of break-glass");
   } else if (decision.outcome === "accepted") {
     ensure(time < approved.time + BigInt(approved.decision.validitySeconds) * 1_000_000n, "the use is accepted after the approval's expiry");
     ensure(request.resource === undefined || approved.request.resources?.includes(request.resource), "the use is accepted for a resource that is not approved");

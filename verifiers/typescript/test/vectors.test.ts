@@ -65,6 +65,7 @@ for (const vector of entries) {
       [expected.decision.outcome, expected.decision.reason, expected.decision.validity_seconds ?? 0,
         expected.decision.policy_ids ?? [], expected.decision.reviewers ?? []]);
     assert.deepEqual([decision.attempts, decision.requirements], [expected.decision.attempts ?? 0, expected.decision.requirements ?? []]);
+    assert.deepEqual(decision.acknowledgment, expected.decision.acknowledgment_term);
     const report = expected.request.report;
     assert.deepEqual(request.report, report && {
       redemptionIndex: BigInt(report.redemption_index), isBreakGlass: report.approved_break_glass ?? false, hasSucceeded: report.succeeded, exitCode: report.exit_code,
@@ -100,6 +101,14 @@ test("a result leaves no attempt that its approval lacks", () => {
   assert.equal(checkUse(result, { entry: findEntry("approval with attempts"), index: 7n }), "accepted");
   assert.throws(() => checkUse(result, { entry: findEntry("approval"), index: 7n }), /leaves attempts/);
   assert.throws(() => checkUse(result, { entry: findEntry("approval with attempts"), index: 6n }), /not of a redemption/);
+});
+
+test("an acknowledgment needs a second principal", () => {
+  const findEntry = (name: string) => decodeHex(entries.find((vector: { name: string }) => vector.name === name).entry);
+  const approval = { entry: findEntry("break-glass that needs an acknowledgment"), index: 7n };
+  assert.throws(() => checkUse(parseEntry(findEntry("acknowledgment")), approval), /their own/);
+  const another = Buffer.from(findEntry("acknowledgment").toString("latin1").replace("eng-0000", "eng-0001"), "latin1");
+  assert.equal(checkUse(parseEntry(another), approval), "accepted");
 });
 
 test("council file", () => {

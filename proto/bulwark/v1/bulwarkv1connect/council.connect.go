@@ -63,6 +63,9 @@ const (
 	// CouncilServiceListPendingProcedure is the fully-qualified name of the CouncilService's
 	// ListPending RPC.
 	CouncilServiceListPendingProcedure = "/bulwark.v1.CouncilService/ListPending"
+	// CouncilServiceListUnacknowledgedProcedure is the fully-qualified name of the CouncilService's
+	// ListUnacknowledged RPC.
+	CouncilServiceListUnacknowledgedProcedure = "/bulwark.v1.CouncilService/ListUnacknowledged"
 	// CouncilServiceListEvidenceProcedure is the fully-qualified name of the CouncilService's
 	// ListEvidence RPC.
 	CouncilServiceListEvidenceProcedure = "/bulwark.v1.CouncilService/ListEvidence"
@@ -112,6 +115,8 @@ type CouncilServiceClient interface {
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
 	// Reader. ListPending lists the pending requests that the reader may read.
 	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
+	// Reader. ListUnacknowledged lists the uses of break-glass that can still be acknowledged, and that the reader may read.
+	ListUnacknowledged(context.Context, *v1.ListUnacknowledgedRequest) (*v1.ListUnacknowledgedResponse, error)
 	// Reader. ListEvidence lists the entries that convict members.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
 	// Reader. ListEvents scans the log forwards for the events that the reader may read.
@@ -201,6 +206,12 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(councilServiceMethods.ByName("ListPending")),
 			connect.WithClientOptions(opts...),
 		),
+		listUnacknowledged: connect.NewClient[v1.ListUnacknowledgedRequest, v1.ListUnacknowledgedResponse](
+			httpClient,
+			baseURL+CouncilServiceListUnacknowledgedProcedure,
+			connect.WithSchema(councilServiceMethods.ByName("ListUnacknowledged")),
+			connect.WithClientOptions(opts...),
+		),
 		listEvidence: connect.NewClient[v1.ListEvidenceRequest, v1.ListEvidenceResponse](
 			httpClient,
 			baseURL+CouncilServiceListEvidenceProcedure,
@@ -254,24 +265,25 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // councilServiceClient implements CouncilServiceClient.
 type councilServiceClient struct {
-	submit         *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	submitStream   *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
-	getCouncil     *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
-	confirmStream  *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
-	get            *connect.Client[v1.GetRequest, v1.GetResponse]
-	getHistory     *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
-	prove          *connect.Client[v1.ProveRequest, v1.ProveResponse]
-	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	getIdentity    *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
-	listPending    *connect.Client[v1.ListPendingRequest, v1.ListPendingResponse]
-	listEvidence   *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
-	listEvents     *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	dryRun         *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
-	getPolicy      *connect.Client[v1.GetPolicyRequest, v1.GetPolicyResponse]
-	listPrincipals *connect.Client[v1.ListPrincipalsRequest, v1.ListPrincipalsResponse]
-	listResources  *connect.Client[v1.ListResourcesRequest, v1.ListResourcesResponse]
-	listOperations *connect.Client[v1.ListOperationsRequest, v1.ListOperationsResponse]
-	search         *connect.Client[v1.SearchRequest, v1.SearchResponse]
+	submit             *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	submitStream       *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	getCouncil         *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
+	confirmStream      *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
+	get                *connect.Client[v1.GetRequest, v1.GetResponse]
+	getHistory         *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	prove              *connect.Client[v1.ProveRequest, v1.ProveResponse]
+	getStatus          *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getIdentity        *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
+	listPending        *connect.Client[v1.ListPendingRequest, v1.ListPendingResponse]
+	listUnacknowledged *connect.Client[v1.ListUnacknowledgedRequest, v1.ListUnacknowledgedResponse]
+	listEvidence       *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	listEvents         *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	dryRun             *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
+	getPolicy          *connect.Client[v1.GetPolicyRequest, v1.GetPolicyResponse]
+	listPrincipals     *connect.Client[v1.ListPrincipalsRequest, v1.ListPrincipalsResponse]
+	listResources      *connect.Client[v1.ListResourcesRequest, v1.ListResourcesResponse]
+	listOperations     *connect.Client[v1.ListOperationsRequest, v1.ListOperationsResponse]
+	search             *connect.Client[v1.SearchRequest, v1.SearchResponse]
 }
 
 // Submit calls bulwark.v1.CouncilService.Submit.
@@ -350,6 +362,15 @@ func (c *councilServiceClient) GetIdentity(ctx context.Context, req *v1.GetIdent
 // ListPending calls bulwark.v1.CouncilService.ListPending.
 func (c *councilServiceClient) ListPending(ctx context.Context, req *v1.ListPendingRequest) (*v1.ListPendingResponse, error) {
 	response, err := c.listPending.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUnacknowledged calls bulwark.v1.CouncilService.ListUnacknowledged.
+func (c *councilServiceClient) ListUnacknowledged(ctx context.Context, req *v1.ListUnacknowledgedRequest) (*v1.ListUnacknowledgedResponse, error) {
+	response, err := c.listUnacknowledged.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -453,6 +474,8 @@ type CouncilServiceHandler interface {
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
 	// Reader. ListPending lists the pending requests that the reader may read.
 	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
+	// Reader. ListUnacknowledged lists the uses of break-glass that can still be acknowledged, and that the reader may read.
+	ListUnacknowledged(context.Context, *v1.ListUnacknowledgedRequest) (*v1.ListUnacknowledgedResponse, error)
 	// Reader. ListEvidence lists the entries that convict members.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
 	// Reader. ListEvents scans the log forwards for the events that the reader may read.
@@ -538,6 +561,12 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 		connect.WithSchema(councilServiceMethods.ByName("ListPending")),
 		connect.WithHandlerOptions(opts...),
 	)
+	councilServiceListUnacknowledgedHandler := connect.NewUnaryHandlerSimple(
+		CouncilServiceListUnacknowledgedProcedure,
+		svc.ListUnacknowledged,
+		connect.WithSchema(councilServiceMethods.ByName("ListUnacknowledged")),
+		connect.WithHandlerOptions(opts...),
+	)
 	councilServiceListEvidenceHandler := connect.NewUnaryHandlerSimple(
 		CouncilServiceListEvidenceProcedure,
 		svc.ListEvidence,
@@ -608,6 +637,8 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 			councilServiceGetIdentityHandler.ServeHTTP(w, r)
 		case CouncilServiceListPendingProcedure:
 			councilServiceListPendingHandler.ServeHTTP(w, r)
+		case CouncilServiceListUnacknowledgedProcedure:
+			councilServiceListUnacknowledgedHandler.ServeHTTP(w, r)
 		case CouncilServiceListEvidenceProcedure:
 			councilServiceListEvidenceHandler.ServeHTTP(w, r)
 		case CouncilServiceListEventsProcedure:
@@ -671,6 +702,10 @@ func (UnimplementedCouncilServiceHandler) GetIdentity(context.Context, *v1.GetId
 
 func (UnimplementedCouncilServiceHandler) ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListPending is not implemented"))
+}
+
+func (UnimplementedCouncilServiceHandler) ListUnacknowledged(context.Context, *v1.ListUnacknowledgedRequest) (*v1.ListUnacknowledgedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListUnacknowledged is not implemented"))
 }
 
 func (UnimplementedCouncilServiceHandler) ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
