@@ -73,6 +73,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [periods](periods.md): Starts and expiries of principals, keys and roles, and rotas
 - [hardware-keys](hardware-keys.md): Assertions in a request, the rules for a portal, and attestation
 - [action-results](action-results.md): Reporting how an action ended, further attempts, and what released programs must still parse
+- [break-glass-acknowledgment](break-glass-acknowledgment.md): Who follows up a use of break-glass, by when, and what the state keeps
 - [maintenance-windows](maintenance-windows.md): Approvals whose use window starts later
 - [helpdesk](helpdesk.md): Enrolling keys without administrators, and exports from HR
 - [portal](portal.md): Passkeys in a browser, with a server that has no keys and no storage
@@ -120,6 +121,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [one-rig](one-rig.md): One catalog of scenarios for one machine and for many, without a coordinator
 - [wan-emulation](wan-emulation.md): Emulating the WAN on one machine
 - [independent-check](independent-check.md): The check of the promises, and its runs
+- [independent-attacks](independent-attacks.md): A model's attempts to get an approval that the rules forbid
 - [second-verifier](second-verifier.md): A verifier that a model wrote from the manual alone
 - [user-trial](user-trial.md): A model's trial of the manual
 - [fault-review](fault-review.md): A model's search for more crashes and unbounded work

@@ -270,3 +270,22 @@ A liveness run excuses the handover that a fence and withheld votes force. It re
 | Preverifications in flight are bounded | Only blocks from the WAL still need one. The transcript `long_chain` has that case now. |
 | Blocks below a QC stay cached | A second call had made the disabled one redundant. The record now disables the rule itself. |
 | A new block is not exempt from the cost limit; a refused proposal is judged again under a QC | Deleted with their code. A member executes no block that it has not built or that lacks a QC, and the builder always applies the limit. |
+
+## Review of the tests that left after the fourth release
+
+By a model that wrote none of these changes, against `12dbf6b1` or the test's first form. It compared the texts, unless a row names a planted bug.
+
+| Test | Verdict |
+|---|---|
+| audit `TestMirrorThatIsAheadAgesWithItsFiles` | Weaker, and restored in `TestMirrorOfVersion1HasAnUnknownAge`. An undated mirror still ages by its files, and no test read that. It fails if the time of the files is ignored. |
+| policy `TestMisspelledObligationIsRefusedOnlyInANewPolicy` | Stricter: every old name keeps its expectation under rules version 4, and all are refused in a new policy. |
+| state `TestMisspelledAnnotationIsNotInstalledAndBlocksNoSwitch` | Stricter: the same steps for three texts, and it starts a successor where it only built a genesis. |
+| state `TestPolicyCostProblemPredictsTheRefusalOfRequests` | As strict: the same three policies, with the denial that replaced the refusal. |
+| clock `TestOutageThatHidesAClockCorrectionIsCounted`, replica `TestLogTimeIncludesAHaltBeforeARestart`, archive `TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub` | Each was an expected failure that asked for a fact which no member has, and so guarded nothing. Its successor has the same state, and must pass. |
+| clock `TestCorrectionOfAFastClockIsFollowedWithoutAPoll` | An expected failure beside members of an earlier release, which are now refused. |
+| cli `TestRemovalKeepsTheLastCopyOutsideTheArchive`, `TestRefusalAllowsForAMemberOfAnEarlierRelease` | Deleted with `CheckLocalCopies`, their only subject. The holders replace it; see [their review](#review-of-the-holders-and-the-retiring-machines). |
+| client `TestMemberProvesTheApproversBeforeItAdmitsARedemption` | Deleted with the search at admission. `TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover` has both of its forms, and `TestMembersProveTheApproversOfAReleasedCouncil` the denial and the resumption on real members. |
+| state `TestRedemptionNeedsAValidCertificate` | Required: the QC of a recent approval is no longer read. The old assertions run under the latest rules, for an approval from before them. `TestForgedCitationIsNeverOrdered` covers recent ones. |
+| roster `TestErrorsNameTheRowAndCause` | Required: a person without a key is now valid. A key under another header, and a footer that reads as such a person, are refused. |
+| lab `TestTargets` | As strict: each old scenario has the same or a lower limit in the catalog. `leader-slow` and `leader-censors-site` still allow 1.5 s, which is above the bound of 1.2 s for one Byzantine leader. |
+| history `TestMembersDeleteAndANewOneJoins` | As strict: the added wait has the test's usual timeout, and no assertion changed. The race that it avoids is a known issue in the README. |

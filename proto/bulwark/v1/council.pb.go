@@ -1069,7 +1069,7 @@ type GetHistoryRequest struct {
 	// so that members agree on them. A member with fewer entries is not ready.
 	FleetEndIndex uint64 `protobuf:"varint,3,opt,name=fleet_end_index,json=fleetEndIndex,proto3" json:"fleet_end_index,omitempty"`
 	// Also returns the requests of the kinds that a client of the first four releases cannot
-	// parse, such as results, and describes them in Progress. fleet_end_index also limits results.
+	// parse, which are results and acknowledgments, and describes them in Progress. fleet_end_index also limits results.
 	IncludesRules5Requests bool `protobuf:"varint,4,opt,name=includes_rules5_requests,json=includesRules5Requests,proto3" json:"includes_rules5_requests,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -1248,8 +1248,12 @@ type Progress struct {
 	ExitCodes     []int32 `protobuf:"zigzag32,15,rep,packed,name=exit_codes,json=exitCodes,proto3" json:"exit_codes,omitempty"`
 	// A redemption lacks the result that it announced, and the time to report it has ended.
 	IsResultPeriodOver bool `protobuf:"varint,16,opt,name=is_result_period_over,json=isResultPeriodOver,proto3" json:"is_result_period_over,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The request is a use of break-glass that can be acknowledged now.
+	AwaitsAcknowledgment bool `protobuf:"varint,17,opt,name=awaits_acknowledgment,json=awaitsAcknowledgment,proto3" json:"awaits_acknowledgment,omitempty"`
+	// It is one without an acknowledgment, whose deadline has passed.
+	IsAcknowledgmentOverdue bool `protobuf:"varint,18,opt,name=is_acknowledgment_overdue,json=isAcknowledgmentOverdue,proto3" json:"is_acknowledgment_overdue,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1390,6 +1394,20 @@ func (x *Progress) GetExitCodes() []int32 {
 func (x *Progress) GetIsResultPeriodOver() bool {
 	if x != nil {
 		return x.IsResultPeriodOver
+	}
+	return false
+}
+
+func (x *Progress) GetAwaitsAcknowledgment() bool {
+	if x != nil {
+		return x.AwaitsAcknowledgment
+	}
+	return false
+}
+
+func (x *Progress) GetIsAcknowledgmentOverdue() bool {
+	if x != nil {
+		return x.IsAcknowledgmentOverdue
 	}
 	return false
 }
@@ -2242,6 +2260,104 @@ func (x *ListPendingResponse) GetNextIndex() uint64 {
 	return 0
 }
 
+type ListUnacknowledgedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest log index to return.
+	StartIndex    uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnacknowledgedRequest) Reset() {
+	*x = ListUnacknowledgedRequest{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnacknowledgedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnacknowledgedRequest) ProtoMessage() {}
+
+func (x *ListUnacknowledgedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnacknowledgedRequest.ProtoReflect.Descriptor instead.
+func (*ListUnacknowledgedRequest) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListUnacknowledgedRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+// As ListPendingResponse.
+type ListUnacknowledgedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	NextIndex     uint64                 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnacknowledgedResponse) Reset() {
+	*x = ListUnacknowledgedResponse{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnacknowledgedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnacknowledgedResponse) ProtoMessage() {}
+
+func (x *ListUnacknowledgedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnacknowledgedResponse.ProtoReflect.Descriptor instead.
+func (*ListUnacknowledgedResponse) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListUnacknowledgedResponse) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *ListUnacknowledgedResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
 type ListEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartIndex    uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
@@ -2251,7 +2367,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2379,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2392,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -2296,7 +2412,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2424,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2437,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2358,7 +2474,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2486,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2499,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2435,7 +2551,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2563,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2576,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2492,7 +2608,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2620,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2633,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2557,7 +2673,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2685,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2698,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2614,7 +2730,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2742,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2755,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 type GetPolicyResponse struct {
@@ -2668,7 +2784,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2796,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2809,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2785,7 +2901,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2913,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2926,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2839,7 +2955,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2967,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2980,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -2902,7 +3018,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3030,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3043,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Principal) GetName() string {
@@ -2997,7 +3113,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3125,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3138,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Period) GetStartsAtUs() int64 {
@@ -3049,7 +3165,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3177,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3190,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RoleGrant) GetRole() string {
@@ -3110,7 +3226,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3238,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3251,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3192,7 +3308,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3320,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3333,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3246,7 +3362,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3374,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3387,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3304,7 +3420,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3432,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3445,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListOperationsRequest) GetStartName() string {
@@ -3372,7 +3488,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3500,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3513,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
@@ -3428,7 +3544,7 @@ type ActiveOperation struct {
 
 func (x *ActiveOperation) Reset() {
 	*x = ActiveOperation{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3556,7 @@ func (x *ActiveOperation) String() string {
 func (*ActiveOperation) ProtoMessage() {}
 
 func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3569,7 @@ func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
 func (*ActiveOperation) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ActiveOperation) GetResource() string {
@@ -3495,7 +3611,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3623,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3636,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Resource) GetName() string {
@@ -3563,7 +3679,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3691,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3704,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3660,7 +3776,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3788,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3801,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3789,7 +3905,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
 	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\x12)\n" +
-	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xeb\x05\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xdc\x06\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -3810,7 +3926,9 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rattempts_left\x18\x0e \x01(\fR\fattemptsLeft\x12\x1d\n" +
 	"\n" +
 	"exit_codes\x18\x0f \x03(\x11R\texitCodes\x121\n" +
-	"\x15is_result_period_over\x18\x10 \x01(\bR\x12isResultPeriodOverB\x18\n" +
+	"\x15is_result_period_over\x18\x10 \x01(\bR\x12isResultPeriodOver\x123\n" +
+	"\x15awaits_acknowledgment\x18\x11 \x01(\bR\x14awaitsAcknowledgment\x12:\n" +
+	"\x19is_acknowledgment_overdue\x18\x12 \x01(\bR\x17isAcknowledgmentOverdueB\x18\n" +
 	"\x16_active_resource_count\"\xcd\x01\n" +
 	"\x05Cause\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1d\n" +
@@ -3890,6 +4008,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x0fincludes_fleets\x18\x02 \x01(\bR\x0eincludesFleets\x128\n" +
 	"\x18includes_rules5_requests\x18\x03 \x01(\bR\x16includesRules5Requests\"X\n" +
 	"\x13ListPendingResponse\x12\"\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"<\n" +
+	"\x19ListUnacknowledgedRequest\x12\x1f\n" +
+	"\vstart_index\x18\x01 \x01(\x04R\n" +
+	"startIndex\"_\n" +
+	"\x1aListUnacknowledgedResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\"6\n" +
@@ -4027,8 +4152,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x16REASON_UNAUTHENTICATED\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xea\n" +
-	"\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xcf\v\n" +
 	"\x0eCouncilService\x12?\n" +
 	"\x06Submit\x12\x19.bulwark.v1.SubmitRequest\x1a\x1a.bulwark.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulwark.v1.SubmitStreamRequest\x1a .bulwark.v1.SubmitStreamResponse(\x010\x01\x12K\n" +
@@ -4041,7 +4165,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05Prove\x12\x18.bulwark.v1.ProveRequest\x1a\x19.bulwark.v1.ProveResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.bulwark.v1.GetStatusRequest\x1a\x1d.bulwark.v1.GetStatusResponse\x12N\n" +
 	"\vGetIdentity\x12\x1e.bulwark.v1.GetIdentityRequest\x1a\x1f.bulwark.v1.GetIdentityResponse\x12N\n" +
-	"\vListPending\x12\x1e.bulwark.v1.ListPendingRequest\x1a\x1f.bulwark.v1.ListPendingResponse\x12Q\n" +
+	"\vListPending\x12\x1e.bulwark.v1.ListPendingRequest\x1a\x1f.bulwark.v1.ListPendingResponse\x12c\n" +
+	"\x12ListUnacknowledged\x12%.bulwark.v1.ListUnacknowledgedRequest\x1a&.bulwark.v1.ListUnacknowledgedResponse\x12Q\n" +
 	"\fListEvidence\x12\x1f.bulwark.v1.ListEvidenceRequest\x1a .bulwark.v1.ListEvidenceResponse\x12K\n" +
 	"\n" +
 	"ListEvents\x12\x1d.bulwark.v1.ListEventsRequest\x1a\x1e.bulwark.v1.ListEventsResponse\x12?\n" +
@@ -4065,60 +4190,62 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_bulwark_v1_council_proto_goTypes = []any{
-	(Reason)(0),                    // 0: bulwark.v1.Reason
-	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
-	(*Summary)(nil),                // 2: bulwark.v1.Summary
-	(*SubmitRequest)(nil),          // 3: bulwark.v1.SubmitRequest
-	(*SubmitResponse)(nil),         // 4: bulwark.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),    // 5: bulwark.v1.SubmitStreamRequest
-	(*Submission)(nil),             // 6: bulwark.v1.Submission
-	(*SubmitStreamResponse)(nil),   // 7: bulwark.v1.SubmitStreamResponse
-	(*LoadReport)(nil),             // 8: bulwark.v1.LoadReport
-	(*ProvenEntry)(nil),            // 9: bulwark.v1.ProvenEntry
-	(*TaggedRefusal)(nil),          // 10: bulwark.v1.TaggedRefusal
-	(*GetCouncilRequest)(nil),      // 11: bulwark.v1.GetCouncilRequest
-	(*GetCouncilResponse)(nil),     // 12: bulwark.v1.GetCouncilResponse
-	(*GetRequest)(nil),             // 13: bulwark.v1.GetRequest
-	(*GetResponse)(nil),            // 14: bulwark.v1.GetResponse
-	(*GetHistoryRequest)(nil),      // 15: bulwark.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 16: bulwark.v1.GetHistoryResponse
-	(*Progress)(nil),               // 17: bulwark.v1.Progress
-	(*Cause)(nil),                  // 18: bulwark.v1.Cause
-	(*Requirement)(nil),            // 19: bulwark.v1.Requirement
-	(*ProveRequest)(nil),           // 20: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 21: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 22: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 23: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 24: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 25: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 26: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 27: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 28: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 29: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),      // 30: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 31: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),          // 32: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 33: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 34: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 35: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 36: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 37: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 38: bulwark.v1.Principal
-	(*Period)(nil),                 // 39: bulwark.v1.Period
-	(*RoleGrant)(nil),              // 40: bulwark.v1.RoleGrant
-	(*PrincipalKey)(nil),           // 41: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 42: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 43: bulwark.v1.ListResourcesResponse
-	(*ListOperationsRequest)(nil),  // 44: bulwark.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil), // 45: bulwark.v1.ListOperationsResponse
-	(*ActiveOperation)(nil),        // 46: bulwark.v1.ActiveOperation
-	(*Resource)(nil),               // 47: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 48: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 49: bulwark.v1.SearchResponse
-	nil,                            // 50: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 51: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(Reason)(0),                        // 0: bulwark.v1.Reason
+	(*Refusal)(nil),                    // 1: bulwark.v1.Refusal
+	(*Summary)(nil),                    // 2: bulwark.v1.Summary
+	(*SubmitRequest)(nil),              // 3: bulwark.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 4: bulwark.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),        // 5: bulwark.v1.SubmitStreamRequest
+	(*Submission)(nil),                 // 6: bulwark.v1.Submission
+	(*SubmitStreamResponse)(nil),       // 7: bulwark.v1.SubmitStreamResponse
+	(*LoadReport)(nil),                 // 8: bulwark.v1.LoadReport
+	(*ProvenEntry)(nil),                // 9: bulwark.v1.ProvenEntry
+	(*TaggedRefusal)(nil),              // 10: bulwark.v1.TaggedRefusal
+	(*GetCouncilRequest)(nil),          // 11: bulwark.v1.GetCouncilRequest
+	(*GetCouncilResponse)(nil),         // 12: bulwark.v1.GetCouncilResponse
+	(*GetRequest)(nil),                 // 13: bulwark.v1.GetRequest
+	(*GetResponse)(nil),                // 14: bulwark.v1.GetResponse
+	(*GetHistoryRequest)(nil),          // 15: bulwark.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),         // 16: bulwark.v1.GetHistoryResponse
+	(*Progress)(nil),                   // 17: bulwark.v1.Progress
+	(*Cause)(nil),                      // 18: bulwark.v1.Cause
+	(*Requirement)(nil),                // 19: bulwark.v1.Requirement
+	(*ProveRequest)(nil),               // 20: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),              // 21: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),           // 22: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 23: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),         // 24: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),        // 25: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),         // 26: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),        // 27: bulwark.v1.ListPendingResponse
+	(*ListUnacknowledgedRequest)(nil),  // 28: bulwark.v1.ListUnacknowledgedRequest
+	(*ListUnacknowledgedResponse)(nil), // 29: bulwark.v1.ListUnacknowledgedResponse
+	(*ListEvidenceRequest)(nil),        // 30: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),       // 31: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),          // 32: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 33: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),              // 34: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),             // 35: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),           // 36: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),          // 37: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),      // 38: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),     // 39: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),                  // 40: bulwark.v1.Principal
+	(*Period)(nil),                     // 41: bulwark.v1.Period
+	(*RoleGrant)(nil),                  // 42: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),               // 43: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),       // 44: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),      // 45: bulwark.v1.ListResourcesResponse
+	(*ListOperationsRequest)(nil),      // 46: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),     // 47: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),            // 48: bulwark.v1.ActiveOperation
+	(*Resource)(nil),                   // 49: bulwark.v1.Resource
+	(*SearchRequest)(nil),              // 50: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),             // 51: bulwark.v1.SearchResponse
+	nil,                                // 52: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                                // 53: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -4134,16 +4261,16 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	18, // 10: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
 	18, // 11: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
 	2,  // 12: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	50, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	51, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	38, // 15: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	41, // 16: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	39, // 17: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
-	40, // 18: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
-	39, // 19: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
-	39, // 20: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	47, // 21: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	46, // 22: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	52, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	53, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	40, // 15: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	43, // 16: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	41, // 17: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	42, // 18: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	41, // 19: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	41, // 20: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	49, // 21: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	48, // 22: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
 	3,  // 23: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
 	5,  // 24: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
 	11, // 25: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
@@ -4154,34 +4281,36 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	22, // 30: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
 	24, // 31: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
 	26, // 32: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	28, // 33: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	30, // 34: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	32, // 35: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	34, // 36: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	36, // 37: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	42, // 38: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	44, // 39: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
-	48, // 40: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 41: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 42: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	12, // 43: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	12, // 44: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	14, // 45: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	16, // 46: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	21, // 47: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	23, // 48: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	25, // 49: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	27, // 50: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	29, // 51: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	31, // 52: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	33, // 53: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	35, // 54: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	37, // 55: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	43, // 56: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	45, // 57: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
-	49, // 58: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	41, // [41:59] is the sub-list for method output_type
-	23, // [23:41] is the sub-list for method input_type
+	28, // 33: bulwark.v1.CouncilService.ListUnacknowledged:input_type -> bulwark.v1.ListUnacknowledgedRequest
+	30, // 34: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	32, // 35: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	34, // 36: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	36, // 37: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	38, // 38: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	44, // 39: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	46, // 40: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	50, // 41: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 42: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 43: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	12, // 44: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	12, // 45: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	14, // 46: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	16, // 47: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	21, // 48: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	23, // 49: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	25, // 50: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	27, // 51: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	29, // 52: bulwark.v1.CouncilService.ListUnacknowledged:output_type -> bulwark.v1.ListUnacknowledgedResponse
+	31, // 53: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	33, // 54: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	35, // 55: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	37, // 56: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	39, // 57: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	45, // 58: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	47, // 59: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	51, // 60: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	42, // [42:61] is the sub-list for method output_type
+	23, // [23:42] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -4199,7 +4328,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
