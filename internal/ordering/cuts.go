@@ -19,7 +19,7 @@ const (
 
 // cutState holds the cuts of the view.
 type cutState struct {
-	// held is indexed by height, from the last committed block up to highestHeight.
+	// held is indexed by height, from getLowestHeight up to highestHeight.
 	held          map[uint64]*heldCut
 	highestHeight uint64
 	// accepted is the last cut that counts for the leader, or nil. It follows the others without a gap, and its manifests can be had.
@@ -73,10 +73,17 @@ func (o *Orderer) getWindowStart() uint64 {
 	return max(baseHeight, o.core.CertifiedHeight())
 }
 
+// getLowestHeight returns that of the lowest cut that the member keeps. The QCs for a cut's entries can
+// take longer to fetch than its block to commit, and without that margin no cut would ever be accepted.
+func (o *Orderer) getLowestHeight() uint64 {
+	tipHeight := o.core.Tip().Height
+	return min(tipHeight, max(o.view.cuts.getAcceptedHeight()+1, tipHeight-min(tipHeight, acceptWindow)))
+}
+
 // iterateCuts yields the held cuts that are within acceptWindow, lowest first.
 func (o *Orderer) iterateCuts(yield func(*heldCut) bool) {
 	cuts := &o.view.cuts
-	for height := o.core.Tip().Height; height <= min(cuts.highestHeight, o.getWindowStart()+acceptWindow); height++ {
+	for height := o.getLowestHeight(); height <= min(cuts.highestHeight, o.getWindowStart()+acceptWindow); height++ {
 		if held := cuts.held[height]; held != nil && !yield(held) {
 			return
 		}
@@ -189,15 +196,15 @@ func (o *Orderer) acceptCut(held *heldCut) {
 	held.isAccepted, cuts.accepted = true, held
 }
 
-// dropCommittedCuts keeps the cut of the last committed block, which an idle member may have yet to accept.
+// dropCommittedCuts keeps the cut of the last committed block, and those that the member has yet to accept.
 func (o *Orderer) dropCommittedCuts() {
-	cuts, tipHeight := &o.view.cuts, o.core.Tip().Height
+	cuts, tipHeight, lowestHeight := &o.view.cuts, o.core.Tip().Height, o.getLowestHeight()
 	var lastCommitted *heldCut
 	for height, held := range cuts.held {
 		if height <= tipHeight && held.isAccepted && (lastCommitted == nil || height > lastCommitted.message.Height) {
 			lastCommitted = held
 		}
-		if height < tipHeight {
+		if height < lowestHeight {
 			delete(cuts.held, height)
 		}
 	}

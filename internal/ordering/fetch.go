@@ -9,6 +9,7 @@ import (
 )
 
 // Replies to one peer are limited to replyByteRate bytes a second, after a burst of a second. Each counts as at least minReplySize.
+// Batches have a limit of their own, since the leader is timed on its other replies.
 const (
 	replyByteRate = 4 << 20
 	minReplySize  = 8 << 10
@@ -75,14 +76,15 @@ func (o *Orderer) fetchMissing() {
 // fetchManifests asks the leader, which has verified each QC. The peers that built the block have at least the manifest.
 func (o *Orderer) fetchManifests(held *heldCut) {
 	var missing []wire.Entry
+	previous := o.view.cuts.held[held.message.Height-1]
 	for _, entry := range held.message.Entries {
-		if o.view.laneByID[entry.Origin] != nil && !o.isEntryBacked(entry) {
+		// An entry that several cuts repeat is requested for the first.
+		isRepeated := previous != nil && findEntry(previous.message, entry.Origin) == entry
+		if o.view.laneByID[entry.Origin] != nil && !isRepeated && !o.isEntryBacked(entry) {
 			missing = append(missing, entry)
 		}
 	}
-	// A later cut that repeats the entries waits for the first.
-	startHeight, _ := o.getStartHeight()
-	if len(missing) == 0 || held.message.Height > startHeight+1 {
+	if len(missing) == 0 {
 		return
 	}
 	send := func(peer certificate.MemberID) {
@@ -155,7 +157,11 @@ func (o *Orderer) fetchCuts() {
 
 func (o *Orderer) sendReply(to certificate.MemberID, message wire.Message) {
 	cost := time.Duration(max(wire.EstimateSize(message), minReplySize)) * time.Second / replyByteRate
-	if o.replies[to].trySpend(o.now, cost, time.Second) {
+	limit := &o.replies[to]
+	if _, isBatch := message.(*wire.Batch); isBatch {
+		limit = &o.batchReplies[to]
+	}
+	if limit.trySpend(o.now, cost, time.Second) {
 		o.host.Send(to, message)
 	}
 }
@@ -171,8 +177,15 @@ func (o *Orderer) answerCutRequest(from certificate.MemberID, request *wire.CutR
 }
 
 func (o *Orderer) answerManifestRequest(from certificate.MemberID, request *wire.ManifestRequest) {
-	switch held := o.findNamedManifest(request.Entry); {
+	origin := o.view.laneByID[request.Entry.Origin]
+	if origin == nil {
+		return
+	}
+	switch held := origin.findManifest(request.Entry); {
 	case held == nil:
+		if index := slices.IndexFunc(origin.replacedQCs, func(qc *wire.ManifestQC) bool { return qc.Sequence == request.Entry.Sequence }); index >= 0 {
+			o.sendReply(from, origin.replacedQCs[index])
+		}
 	case held.qc != nil:
 		o.sendReply(from, held.qc)
 	default:

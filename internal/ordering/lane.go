@@ -22,6 +22,8 @@ type lane struct {
 	batches   []*heldBatch
 	// inherited has batches of an earlier view, which the origin need not send again.
 	inherited []*heldBatch
+	// replacedQCs has the verified QCs of the last manifests that commits have replaced, for the members that are still fetching them.
+	replacedQCs []*wire.ManifestQC
 	// committedSequence is that of the origin's entry in the last committed cut. No correct leader names a lower one again.
 	committedSequence uint64
 	// unacknowledged is the origin's last manifest, until its batches are here.
@@ -152,8 +154,13 @@ func (l *lane) release(committed wire.Entry) {
 	}
 	l.committedSequence, l.inherited = committed.Sequence, nil
 	l.manifests = slices.DeleteFunc(l.manifests, func(held *heldManifest) bool {
-		return held.entry.Sequence <= committed.Sequence && held.entry != committed
+		isReplaced := held.entry.Sequence <= committed.Sequence && held.entry != committed
+		if isReplaced && held.qc != nil {
+			l.replacedQCs = append(l.replacedQCs, held.qc)
+		}
+		return isReplaced
 	})
+	l.replacedQCs = slices.Delete(l.replacedQCs, 0, max(len(l.replacedQCs)-acceptWindow, 0))
 	if l.unacknowledged != nil && !slices.Contains(l.manifests, l.unacknowledged) {
 		l.unacknowledged = nil
 	}

@@ -109,6 +109,7 @@ type Orderer struct {
 	early [certificate.MaxMemberCount][]wire.Message
 	// The rest describes the peers, the network and the workers, so it outlasts a view.
 	replies       [certificate.MaxMemberCount]budget
+	batchReplies  [certificate.MaxMemberCount]budget
 	commitLatency time.Duration
 	busyUntil     time.Duration
 	progress      progressState

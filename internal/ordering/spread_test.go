@@ -229,3 +229,36 @@ func TestManifestsOfLaterCutsLeaveRoomForThatOfTheNext(t *testing.T) {
 	h.deliver(3, &qc.Manifest, batch)
 	require.Equal(t, "the next block is built", h.blocks[2] != nil, true)
 }
+
+// Byzantine origins keep their manifests from this member, and each cut names a new one.
+func TestCutIsAcceptedEvenIfItsQCsArriveAfterItsCommit(t *testing.T) {
+	h := startFollower(t)
+	honest := h.spread(2, 1, h.makeInputs(1))
+	var qcs []*wire.ManifestQC
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		batch, qc := h.makeBatch(3, sequence, h.makeInputs(1))
+		h.sendCut(honest, qc.GetEntry())
+		h.runFor(2 * peers.TickInterval)
+		require.Equal(t, "the requests to the leader", len(takeSent[*wire.ManifestRequest](h, 0)) > 0, true)
+		h.deliver(2, &qc.Manifest, batch)
+		qcs = append(qcs, qc)
+	}
+	h.commit(4)
+	h.deliver(0, qcs[0])
+	require.Equal(t, "the accepted height", h.view.cuts.getAcceptedHeight(), 2)
+}
+
+func TestLeaderSendsTheQCOfAReplacedManifestBesideManyBatches(t *testing.T) {
+	h := startHarness(t, 0)
+	var entries []wire.Entry
+	for sequence := uint64(1); sequence <= 2; sequence++ {
+		entries = append(entries, h.spread(2, sequence, h.makeInputs(1)))
+		h.runFor(minBatchInterval)
+	}
+	h.commit(h.view.leader.last.Height)
+	for range replyByteRate / minReplySize * 2 {
+		h.deliver(3, &wire.BatchRequest{Origin: 2, ID: h.view.laneByID[2].batches[0].id})
+	}
+	h.deliver(3, &wire.ManifestRequest{Entry: entries[0]})
+	require.Equal(t, "the QCs sent", len(takeSent[*wire.ManifestQC](h, 3)), 1)
+}
