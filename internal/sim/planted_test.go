@@ -93,7 +93,7 @@ var plantedBugs = []plantedBug{
 		{"internal/state/selection_build.go", " && b.checkDenialIsSafe(input) == nil", ""},
 	}, nil},
 	{"block that depends on the builder's commits", []edit{
-		{"internal/state/selection.go", "return false, index < s.committed.logSize", "return index >= s.committed.logSize, index < s.committed.logSize"},
+		{"internal/state/selection.go", "return false, true, index < s.committed.logSize", "return index >= s.committed.logSize, true, index < s.committed.logSize"},
 	}, []ViolationKind{ViolationDivergence}},
 	{"no retransmission", []edit{
 		{"internal/replica/heartbeat.go", "r.repairPeers()", ""},
