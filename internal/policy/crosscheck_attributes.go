@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sort"
 	"strings"
 
 	"github.com/cedar-policy/cedar-go/types"
 	"github.com/cedar-policy/cedar-go/x/exp/ast"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -71,37 +73,20 @@ func (s *Set) listPermits(r *rule) (permits []*rule) {
 	return permits
 }
 
-func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
+func (s *Set) findAttributeProblems(registry *Registry) []Problem {
 	principals := slices.SortedFunc(maps.Values(registry.Principals), func(a, b *Principal) int { return strings.Compare(a.Name, b.Name) })
 	resourceNames := slices.Sorted(maps.Keys(registry.Resources))
-	for _, r := range s.rules {
-		readsPrincipal, readsResource := r.readsAttributes(principalVariable), r.readsAttributes(resourceVariable)
-		if !readsPrincipal && !readsResource {
-			continue
-		}
-		permits := s.listPermits(r)
-		registeredNames := r.selectResources(slices.Clone(findPrefixRange(resourceNames, string(r.resource.entity.ID))), permits)
-		inheritingNames := r.selectResources(r.listInheritingResources(registry, permits), permits)
-		var examples *attributeExamples
-		if r.mayRestrict() {
-			examples = &attributeExamples{r, registry, slices.Concat(registeredNames, inheritingNames), map[entityRead]types.Value{}}
-		}
-		if readsPrincipal {
-			cache := r.newFailureCache(principalVariable, examples)
-			for _, principal := range principals {
-				isInScope := func(r *rule) bool { return r.principal.matchesPrincipal(principal) }
-				if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
-					continue
-				}
-				for _, err := range cache.listFailures(Request{Principal: principal}) {
-					problems = append(problems, r.newFailureProblem(err, principalVariable, principal.Name))
-				}
-			}
-		}
-		if readsResource {
-			problems = append(problems, r.findResourceProblems(registry, registeredNames, inheritingNames, examples)...)
-		}
+	// A rule that reads a unique attribute, such as a serial number, is evaluated for each entity.
+	problemsByRule := make([][]Problem, len(s.rules))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, r := range s.rules {
+		group.Go(func() error {
+			problemsByRule[i] = s.findRuleAttributeProblems(r, registry, principals, resourceNames)
+			return nil
+		})
 	}
+	_ = group.Wait() // no task fails
 	principalAttributes, resourceAttributes := map[string]certificate.Context{}, map[string]certificate.Context{}
 	for name, principal := range registry.Principals {
 		principalAttributes[name] = principal.Attributes
@@ -109,7 +94,44 @@ func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
 	for name, resource := range registry.Resources {
 		resourceAttributes[name] = resource.Attributes
 	}
-	return slices.Concat(problems, s.findMisspelledAttributes(principalVariable, principalAttributes), s.findMisspelledAttributes(resourceVariable, resourceAttributes))
+	return slices.Concat(slices.Concat(problemsByRule...), s.findMisspelledAttributes(principalVariable, principalAttributes), s.findMisspelledAttributes(resourceVariable, resourceAttributes))
+}
+
+// findRuleAttributeProblems takes the principals and the names of the resources of registry, both sorted.
+func (s *Set) findRuleAttributeProblems(r *rule, registry *Registry, principals []*Principal, resourceNames []string) (problems []Problem) {
+	readsPrincipal, readsResource := r.readsAttributes(principalVariable), r.readsAttributes(resourceVariable)
+	if !readsPrincipal && !readsResource {
+		return nil
+	}
+	permits := s.listPermits(r)
+	registeredNames := r.selectResources(slices.Clone(findPrefixRange(resourceNames, string(r.resource.entity.ID))), permits)
+	inheritingNames := r.selectResources(r.listInheritingResources(registry, permits), permits)
+	var examples *attributeExamples
+	if r.mayRestrict() {
+		examples = &attributeExamples{r, registry, slices.Concat(registeredNames, inheritingNames), map[entityRead]types.Value{}}
+	}
+	if readsPrincipal {
+		problems = r.findPrincipalProblems(principals, permits, examples)
+	}
+	if readsResource {
+		problems = append(problems, r.findResourceProblems(registry, registeredNames, inheritingNames, examples)...)
+	}
+	return problems
+}
+
+// findPrincipalProblems checks those of principals that are in the scope of r, and of one of permits.
+func (r *rule) findPrincipalProblems(principals []*Principal, permits []*rule, examples *attributeExamples) (problems []Problem) {
+	cache := r.newFailureCache(principalVariable, examples)
+	for _, principal := range principals {
+		isInScope := func(r *rule) bool { return r.principal.matchesPrincipal(principal) }
+		if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
+			continue
+		}
+		for _, err := range cache.listFailures(Request{Principal: principal}) {
+			problems = append(problems, r.newFailureProblem(err, principalVariable, principal.Name))
+		}
+	}
+	return problems
 }
 
 // newFailureProblem describes a result of listFailures for the entity name.

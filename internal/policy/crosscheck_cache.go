@@ -2,6 +2,7 @@ package policy
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cedar-policy/cedar-go/types"
@@ -16,7 +17,7 @@ type failureCache struct {
 	examples *attributeExamples
 	// attributeNames are those that the rule reads from any entity.
 	attributeNames []string
-	// readsName is true if the result may depend on the entity's name.
+	// readsName is true if the result may depend on the entity's name, other than through the rule's nameTests.
 	readsName bool
 	failures  map[string][]error
 	key       []byte
@@ -38,7 +39,7 @@ func (r *rule) newFailureCache(variable types.String, examples *attributeExample
 	if variable == principalVariable {
 		cache.readsName = r.principalName || len(r.listLiteralNames(principalType)) > 0
 	} else {
-		cache.readsName = r.resourcePath || r.hierarchy || len(r.listLiteralNames(resourceType)) > 0
+		cache.readsName = r.resourceUsage.readsName
 	}
 	return cache
 }
@@ -48,11 +49,14 @@ func (c *failureCache) listFailures(request Request) []error {
 	if c.readsName {
 		return c.rule.listFailures(c.variable, request, c.examples)
 	}
+	c.key = c.key[:0]
 	attributes := request.Principal.Attributes
 	if c.variable == resourceVariable {
 		attributes = request.findResource().Attributes
+		for _, test := range c.rule.resourceUsage.nameTests {
+			c.key = strconv.AppendBool(c.key, test.isTrueFor(request.Resource))
+		}
 	}
-	c.key = c.key[:0]
 	for _, name := range c.attributeNames {
 		c.key = attributes.AppendField(c.key, name)
 	}
