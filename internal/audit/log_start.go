@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // A source that starts after the genesis only claims that the council has deleted the rest. A Reader believes it
@@ -17,6 +21,12 @@ import (
 
 // ErrDeleted means that the council has deleted an entry after its retention. Like ErrNoSource, it says nothing about the entry.
 var ErrDeleted = errors.New("the council has deleted it after its retention")
+
+var (
+	errNotExpired = errors.New("its first entry has not expired")
+	// errDeletionRace is no ErrDeleted, because no snapshot has proved the deletion.
+	errDeletionRace = fmt.Errorf("%w: entries that this run needs have been deleted; run it again to start at the retained log", ErrNoSource)
+)
 
 // logStart is the verified start of the retained log. It is zero for a log that starts at the genesis.
 type logStart struct {
@@ -56,15 +66,21 @@ func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logSta
 	claims := &r.starts
 	claims.mutex.Lock()
 	defer claims.mutex.Unlock()
+	deadline := time.Now().Add(r.config.Timeout)
+	// failedHeights has the claims whose check has failed for a transient cause since the last delay.
+	failedHeights := make(map[int]uint64)
 	for {
-		id, height := 0, r.getStart().Height
-		for otherID := range claims.heights {
-			if claimed := claims.heights[otherID].Load(); claimed > height && claimed <= tip.Height && claimed != claims.refused[otherID] {
-				id, height = otherID, claimed
-			}
-		}
-		if height == r.getStart().Height {
+		id, height, found := r.selectClaim(tip, failedHeights)
+		if !found && len(failedHeights) == 0 {
 			return r.getStart(), nil
+		}
+		// A lower claim would not help, since the members with a higher one lack the blocks between the two.
+		if !found || slices.ContainsFunc(slices.Collect(maps.Values(failedHeights)), func(failed uint64) bool { return failed > height }) {
+			clear(failedHeights)
+			if err := wait.Sleep(ctx, retryDelay); err != nil {
+				return logStart{}, err
+			}
+			continue
 		}
 		var source logSource = r.config.Source
 		if r.config.Source == nil {
@@ -78,6 +94,11 @@ func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logSta
 		if ctx.Err() != nil || errors.Is(err, ErrPermission) && r.isClaimShared(height) {
 			return logStart{}, err
 		}
+		// One faulty member must not delay a reader that has other sources.
+		if isTransient(err) && (r.config.Member != nil || r.isClaimShared(height)) && time.Now().Before(deadline) {
+			failedHeights[id] = height
+			continue
+		}
 		claims.refused[id] = height
 		r.countFailure(source.String())
 		if !errors.Is(err, errNoSnapshot) || r.config.Source == nil { // a Source without snapshots has simply lost a file
@@ -86,15 +107,42 @@ func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logSta
 	}
 }
 
-// isClaimShared reports whether an honest member claims height.
+// selectClaim returns the highest claim beyond the current start that is neither refused nor in failedHeights.
+func (r *Reader) selectClaim(tip *certificate.Header, failedHeights map[int]uint64) (id int, height uint64, found bool) {
+	height = r.getStart().Height
+	for otherID := range r.starts.heights {
+		claimed := r.starts.heights[otherID].Load()
+		if claimed > height && claimed <= tip.Height && claimed != r.starts.refused[otherID] && claimed != failedHeights[otherID] {
+			id, height, found = otherID, claimed, true
+		}
+	}
+	return id, height, found
+}
+
+// isTransient reports whether a failure of verifyStart says nothing about the claim.
+func isTransient(err error) bool {
+	_, isFault := errors.AsType[*Fault](err)
+	return !isFault && !slices.ContainsFunc([]error{errNoSnapshot, errWrongSnapshot, errNotExpired, errDeletionRace, ErrPermission}, func(final error) bool { return errors.Is(err, final) })
+}
+
+// isClaimShared reports whether an honest member claims height or a later one.
 func (r *Reader) isClaimShared(height uint64) bool {
 	count := 0
 	for id := range r.starts.heights {
-		if r.starts.heights[id].Load() == height {
+		if r.starts.heights[id].Load() >= height {
 			count++
 		}
 	}
 	return count > r.config.Council().Membership().FaultLimit()
+}
+
+// checkDeletionReports fails if an honest member, or the only source, has answered that it has deleted the data. No retry can then succeed.
+func (r *Reader) checkDeletionReports(failures []error) error {
+	reports := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errors.Is(err, logstore.ErrDeleted) })
+	if len(reports) < len(failures) && len(reports) <= r.config.Council().Membership().FaultLimit() {
+		return nil
+	}
+	return fmt.Errorf("%w (%s)", errDeletionRace, reports[0].Error())
 }
 
 // verifyStart checks with the newest snapshot of source that the first entry from height on has expired. It uses that
@@ -109,7 +157,7 @@ func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, sourc
 		return start, err
 	}
 	if start.expiryTime == 0 {
-		return start, fmt.Errorf("no entry has expired by index %d", newest.LogSize)
+		return start, fmt.Errorf("%w: no entry has by index %d", errNotExpired, newest.LogSize)
 	}
 	first, err := r.readChunk(ctx, tip, height, height+1, discardBlocks)
 	if err != nil {
@@ -122,7 +170,8 @@ func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, sourc
 	summary, err := certificate.PeekEntry(entry)
 	start.position, start.firstTime = first.start, summary.Time
 	if err == nil && start.firstTime > start.expiryTime {
-		err = fmt.Errorf("entry %d is of %s, and entries have expired only up to %s", start.LogSize, start.firstTime.Time().Format(time.RFC3339), start.expiryTime.Time().Format(time.RFC3339))
+		err = fmt.Errorf("%w: entry %d is of %s, and entries have expired only up to %s",
+			errNotExpired, start.LogSize, start.firstTime.Time().Format(time.RFC3339), start.expiryTime.Time().Format(time.RFC3339))
 	}
 	return start, err
 }

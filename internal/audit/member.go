@@ -91,6 +91,9 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return nil, fmt.Errorf("%w: %q", ErrPermission, message)
 	case http.StatusNotFound:
+		if response.Header.Get(logstore.LogStartHeader) != "" {
+			return nil, fmt.Errorf("GET %s: %w", path, logstore.ErrDeleted)
+		}
 		return nil, fmt.Errorf("GET %s: %w", path, logstore.ErrUnavailable)
 	}
 	return nil, fmt.Errorf("GET %s: status %d: %q", path, response.StatusCode, message)

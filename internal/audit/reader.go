@@ -237,6 +237,9 @@ func retryUntilTimeout[T any](ctx context.Context, r *Reader, timeout time.Durat
 		if 2*len(permanent) > len(failures) {
 			return result, permanent[0]
 		}
+		if err := r.checkDeletionReports(failures); err != nil {
+			return result, err
+		}
 		if time.Now().After(deadline) {
 			return result, fmt.Errorf("%w: %d tried, for example %w", ErrNoSource, len(failures), failures[0])
 		}

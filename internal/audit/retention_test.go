@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -215,5 +217,61 @@ func TestParquetExportNeverDropsRowsThatTheCouncilHasDeleted(t *testing.T) {
 	defer export.Close()
 	if _, err := export.Update(t.Context(), nil); !errors.Is(err, ErrDeleted) {
 		t.Fatalf("an export that has fallen behind the retention gives %v, expected ErrDeleted", err)
+	}
+}
+
+func TestReplayEndsAtOnceIfTheMembersDeleteWhatItReads(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, testMemberCount)
+	h.GrowUntilExpiry()
+	h.GrowKept(100)
+	directory := exportMemberLog(t, h, "")
+	deleteOnce := sync.OnceFunc(func() { h.DeleteExpired(h.Source) })
+	honest := serveLedger(t, h, h.Source).newHandler()
+	handler := routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		deleteOnce()
+		honest.ServeHTTP(w, r)
+	}), honest)
+	reader := newHistoryReader(t, h, Config{Timeout: time.Hour}, handler, handler, handler, handler)
+	requireDeletionRace := func(reader *Reader, options ReplayOptions) {
+		t.Helper()
+		if _, err := reader.Replay(t.Context(), options); !errors.Is(err, ErrNoSource) || !strings.Contains(err.Error(), "run it again") {
+			t.Fatalf("a replay during a deletion gives %v", err)
+		}
+		require.Equal(t, "the start of the next run", require.Value(reader.Replay(t.Context(), ReplayOptions{})).FirstIndex, h.Source.Store.GetStart().LogSize)
+	}
+	requireDeletionRace(reader, ReplayOptions{})
+
+	reader = openHistorySource(t, h, directory, nil)
+	reader.config.WorkerCount = 1
+	deleteOnce = sync.OnceFunc(func() {
+		require.NoError(t, os.Rename(filepath.Join(exportMemberLog(t, h, "log-start"), "log-start"), filepath.Join(directory, "log-start")))
+		for _, segment := range require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(directory))) {
+			if segment.End.LogSize <= h.Source.Store.GetStart().LogSize {
+				require.NoError(t, os.Remove(filepath.Join(logstore.GetSegmentsPath(directory), segment.FileName())))
+			}
+		}
+	})
+	requireDeletionRace(reader, ReplayOptions{OnProgress: func(_, _ uint64) { deleteOnce() }})
+}
+
+func TestStartIsCheckedAgainAfterATransientFailure(t *testing.T) {
+	t.Parallel()
+	h, _ := newDeletedHistory(t)
+	honest := serveLedger(t, h, h.Source).newHandler()
+	for _, member := range []*certificate.MemberID{nil, new(certificate.MemberID)} {
+		handlers := make([]http.Handler, testMemberCount)
+		for id := range handlers {
+			var requestCount atomic.Int64
+			handlers[id] = routeByPath("snapshot", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if requestCount.Add(1) <= 2 {
+					http.Error(w, "busy", http.StatusTooManyRequests)
+					return
+				}
+				honest.ServeHTTP(w, r)
+			}), honest)
+		}
+		reader := newHistoryReader(t, h, Config{Member: member, Timeout: time.Hour}, handlers...)
+		require.Equal(t, "the start of the replay", require.Value(reader.Replay(t.Context(), ReplayOptions{})).FirstIndex, h.Source.Store.GetStart().LogSize)
 	}
 }

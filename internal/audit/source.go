@@ -234,12 +234,17 @@ func (s *Source) Close() { s.current.Load().Close() }
 
 func (s *Source) String() string { return s.path }
 
-// convertError returns a *Fault for damage.
+// convertError returns a *Fault for damage, unless a running member has deleted the file since its log was opened.
 func (s *Source) convertError(err error) error {
-	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage {
-		return &Fault{Source: s.path, Index: damage.Index, Cause: damage.Error()}
+	damage, isDamage := errors.AsType[*logstore.CopyError](err)
+	if !isDamage {
+		return err
 	}
-	return err
+	stored, _ := logstore.ReadCopyStart(s.path, s.pinned.ID())
+	if version := s.current.Load(); version != nil && stored.BlockCount > version.startHeight && damage.Index < stored.LogSize {
+		return fmt.Errorf("%w (%s now starts at index %d)", errDeletionRace, s.path, stored.LogSize)
+	}
+	return &Fault{Source: s.path, Index: damage.Index, Cause: damage.Error()}
 }
 
 // ReadFrames implements FrameSource.

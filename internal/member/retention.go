@@ -25,7 +25,7 @@ const (
 func (m *member) startRetention(factory promauto.Factory) {
 	client := m.newSyncClient(snapshotFetchBytesPerSecond)
 	m.runStorageTask("retention", factory, func() error {
-		if err := m.ledger.KeepSnapshot(); err != nil {
+		if err := m.ledger.KeepSnapshot(); err != nil || !m.isCurrent() { // an old state may lack a legal hold
 			return err
 		}
 		if err := client.DeleteExpired(m.ctx); !logstore.IsMissing(err) || len(m.ledger.Store.Gaps()) == 0 {
@@ -46,9 +46,9 @@ func (m *member) startRetention(factory promauto.Factory) {
 		func(retention state.Retention) float64 { return float64(retention.NoticeEnd.Time().Unix()) })
 }
 
-// deleteArchivedObjects follows the member's own deletions, unless the council has paused them.
+// deleteArchivedObjects follows the member's own deletions, unless the council has paused them, or may have without this member's knowledge.
 func (m *member) deleteArchivedObjects() error {
-	if !m.ledger.HasState() || m.ledger.Machine.Directory().GetRetention().IsPaused() {
+	if !m.ledger.HasState() || !m.isCurrent() || m.ledger.Machine.Directory().GetRetention().IsPaused() {
 		return nil
 	}
 	return m.archiver.DeleteExpired(m.ctx, time.Now(), archiveDeletionPassCount*m.getStorageTaskInterval())

@@ -39,7 +39,7 @@ func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
 // startSync starts to serve the log to peers, and to keep it durable and whole.
 func (m *member) startSync() {
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
-	server.IsCurrent = func() bool { return m.confirmation.isCurrent(m.readClock(), m.ledger.Store.Tip().Header.Time) }
+	server.IsCurrent = m.isCurrent
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {
 			stream = m.options.WrapStream(stream)
@@ -49,6 +49,11 @@ func (m *member) startSync() {
 	m.runPeriodically(storeSyncInterval, m.syncStore)
 	m.runPeriodically(snapshotInterval, m.ledger.SaveSnapshot)
 	m.runPeriodically(repairInterval, func() error { m.repairLog(); return nil })
+}
+
+// isCurrent reports whether the member's log ends at a recent block of the latest membership.
+func (m *member) isCurrent() bool {
+	return m.confirmation.isCurrent(m.readClock(), m.ledger.Store.Tip().Header.Time)
 }
 
 // repairLog fills the gaps in the log from peers. A member votes without old

@@ -25,7 +25,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if s.Indexer == nil {
-		writeStoreError(w, logstore.ErrUnavailable)
+		s.writeStoreError(w, logstore.ErrUnavailable)
 		return
 	}
 	release, isAdmitted := s.admitStream(w, r)
@@ -44,7 +44,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) {
 		err = logstore.ErrUnavailable
 	}
 	if err != nil {
-		writeStoreError(w, err)
+		s.writeStoreError(w, err)
 		return
 	}
 	s.auditorThrottle.charge(len(answer))

@@ -76,9 +76,7 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	s.setLogTime(w)
-	if start := s.Store.GetStart(); start.BlockCount > 0 {
-		w.Header().Set(logstore.LogStartHeader, strconv.FormatUint(start.BlockCount, 10))
-	}
+	s.setLogStart(w)
 	writeBody(w, binaryContentType, "no-store", tip.Encode())
 }
 
@@ -106,7 +104,7 @@ func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {
 	start := uint64(tile.N) * logstore.TileWidth
 	hashes, err := s.Store.NewReader(r.Context(), nil).ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
 	if err != nil {
-		writeStoreError(w, err)
+		s.writeStoreError(w, err)
 		return
 	}
 	writeBody(w, binaryContentType, publicCaching, logstore.EncodeHashTile(hashes))
@@ -124,7 +122,7 @@ func (s *server) serveBundle(w http.ResponseWriter, r *http.Request) {
 	start := uint64(tile.N) * logstore.TileWidth
 	entries, err := s.Store.NewReader(r.Context(), nil).ReadEntries(start, start+uint64(tile.W))
 	if err != nil {
-		writeStoreError(w, err)
+		s.writeStoreError(w, err)
 		return
 	}
 	bundle := logstore.EncodeBundle(entries)
@@ -150,7 +148,7 @@ func (s *server) serveFrames(w http.ResponseWriter, r *http.Request) {
 	hasStarted := false
 	for frame, err := range s.Store.ScanFrames(r.Context(), first, last) {
 		if err != nil && !hasStarted {
-			writeStoreError(w, err)
+			s.writeStoreError(w, err)
 			return
 		}
 		// A stream may end early: the reader asks for the rest, and learns why.
@@ -188,9 +186,16 @@ func admitRequest(w http.ResponseWriter, r *http.Request, limit *throttle, cost 
 	return isAdmitted
 }
 
-func writeStoreError(w http.ResponseWriter, err error) {
+func (s *server) setLogStart(w http.ResponseWriter) {
+	if start := s.Store.GetStart(); start.BlockCount > 0 {
+		w.Header().Set(logstore.LogStartHeader, strconv.FormatUint(start.BlockCount, 10))
+	}
+}
+
+func (s *server) writeStoreError(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, logstore.ErrDeleted):
+		s.setLogStart(w)
 		http.Error(w, "that part of the log has been deleted after its retention", http.StatusNotFound)
 	case errors.Is(err, logstore.ErrOutOfRange), errors.Is(err, logstore.ErrUnavailable) && !errors.Is(err, logstore.ErrArchiveFailed):
 		http.Error(w, "this member does not hold that part of the log", http.StatusNotFound)

@@ -31,12 +31,12 @@ func (s *server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 		candidates = before[max(len(before), 1)-1:]
 	}
 	if len(candidates) == 0 {
-		writeStoreError(w, logstore.ErrUnavailable)
+		s.writeStoreError(w, logstore.ErrUnavailable)
 		return
 	}
 	file, err := s.Store.OpenSnapshot(candidates[0])
 	if err != nil {
-		writeStoreError(w, err)
+		s.writeStoreError(w, err)
 		return
 	}
 	defer func() { _ = file.Close() }() // nothing is written

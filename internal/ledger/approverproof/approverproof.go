@@ -122,7 +122,12 @@ func (s *Scanner) reportProgress(startIndex uint64) {
 // scanChunk submits missing proofs for the entries just before endIndex. nextEndIndex is 0 if every earlier approval has expired.
 func (s *Scanner) scanChunk(ctx context.Context, endIndex uint64) (nextEndIndex uint64, hasSubmitted bool, err error) {
 	reader, directory := s.Store.NewReader(ctx, nil), s.Machine.Directory()
-	startIndex := endIndex - min(endIndex, chunkLength)
+	// The shortest retention exceeds certificate.MaxValidity, so every approval before the minimum index has expired.
+	minIndex := s.Store.GetMinIndex()
+	if endIndex <= minIndex {
+		return 0, false, nil
+	}
+	startIndex := endIndex - min(endIndex-minIndex, chunkLength)
 	entries, err := reader.ReadEntries(startIndex, endIndex)
 	if err != nil {
 		return 0, false, err

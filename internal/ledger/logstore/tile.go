@@ -17,7 +17,7 @@ const RoutePrefix = "/log/"
 // plus the time since the member committed it, in RFC 3339, or UnknownLogTime.
 const LogTimeHeader = "Bulwark-Log-Time"
 
-// LogStartHeader accompanies the tip of a member that has deleted entries. It holds the height of the first retained block.
+// LogStartHeader accompanies the tip of a member that has deleted entries, and its refusal to serve those. It holds the height of the first retained block.
 const LogStartHeader = "Bulwark-Log-Start"
 
 // UnknownLogTime is the LogTimeHeader of a member that has committed no block since its start.

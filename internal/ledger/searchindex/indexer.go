@@ -8,11 +8,15 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
+
+// maxUnreadableCount calls take a member an hour, in which it repairs a segment that any peer has.
+const maxUnreadableCount = 180
 
 // An Indexer keeps the index files of a member's log. Only Answer is safe for concurrent use.
 type Indexer struct {
@@ -23,6 +27,9 @@ type Indexer struct {
 	stored map[uint64]bool
 	// unbuildable holds the segments that refer to a deleted entry.
 	unbuildable map[uint64]bool
+	// unreadableCount calls of ComputeNext could not read the blocks before unreadableEnd.
+	unreadableEnd   logstore.Position
+	unreadableCount int
 }
 
 // NewIndexer returns the Indexer of store, whose files are in directory. throttle paces Build. It does no I/O.
@@ -38,26 +45,45 @@ func GetEndHeight(certified []state.SearchRoot) uint64 {
 	return certified[len(certified)-1].EndHeight
 }
 
-// ComputeNext returns the root of the index that follows those which the log has certified. found is false unless the next segment is
-// sealed and stored. If the segment or an entry to which it refers is deleted, the root is zero, so that the later ones can be certified.
+// ComputeNext returns the root of the index that follows those which the log has certified. found is false unless the next segment is sealed and
+// stored. The root is zero, so that the later ones can be certified, if the segment or an entry to which it refers is deleted, or has been unreadable
+// in maxUnreadableCount consecutive calls.
 func (x *Indexer) ComputeNext(ctx context.Context, certified []state.SearchRoot) (next state.SearchRoot, found bool, err error) {
 	height := GetEndHeight(certified)
 	if start := x.store.GetStart(); height < start.BlockCount {
 		return state.SearchRoot{EndHeight: start.BlockCount, EndIndex: start.LogSize}, true, nil
 	}
-	segment, found := x.findSegment(height)
-	if !found {
+	sealed := x.store.ListSealed()
+	i := sort.Search(len(sealed), func(i int) bool { return sealed[i].Start.BlockCount >= height })
+	if i == len(sealed) {
 		return next, false, nil
 	}
+	segment := sealed[i].SegmentRange
+	if segment.Start.BlockCount > height { // a gap
+		return state.SearchRoot{EndHeight: segment.Start.BlockCount, EndIndex: segment.Start.LogSize}, x.countUnreadable(segment.Start), nil
+	}
 	next = state.SearchRoot{EndHeight: segment.End.BlockCount, EndIndex: segment.End.LogSize}
-	if x.unbuildable[segment.Start.BlockCount] {
+	if x.unbuildable[height] {
 		return next, true, nil
 	}
 	next.Root, _, err = x.directory.Check(height)
 	if logstore.IsMissing(err) {
-		next.Root, err = x.buildFile(ctx, segment.SegmentRange)
+		next.Root, err = x.buildFile(ctx, segment)
+	}
+	// An outage of the archive loses no segment.
+	if logstore.IsMissing(err) && !errors.Is(err, logstore.ErrArchiveFailed) && x.countUnreadable(segment.End) {
+		return next, true, nil
 	}
 	return next, err == nil, err
+}
+
+// countUnreadable records a failure to read the blocks before end, and reports whether they count as lost. A backfill that advances starts the count again.
+func (x *Indexer) countUnreadable(end logstore.Position) (isLost bool) {
+	if end != x.unreadableEnd {
+		x.unreadableEnd, x.unreadableCount = end, 0
+	}
+	x.unreadableCount++
+	return x.unreadableCount >= maxUnreadableCount
 }
 
 // findSegment returns the sealed segment that starts at height.

@@ -105,3 +105,29 @@ func TestIndexerFollowsDeletionAndRebuildsLostFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "the first root of a log that was deleted before it was indexed", next, state.SearchRoot{EndHeight: start.BlockCount, EndIndex: start.LogSize})
 }
+
+func TestLostSegmentGetsAZeroRootSoThatLaterOnesAreIndexed(t *testing.T) {
+	for _, isReopened := range []bool{false, true} { // a damaged segment, or a gap
+		h := ledgertest.NewHistory(t, 4).Grow(200)
+		sealed := h.Source.Store.ListSealed()
+		require.NoError(t, h.SourceDisk.Remove(ledgertest.GetSegmentPath(t, h.SourceDisk, len(sealed)-2)))
+		store := h.Source.Store
+		if isReopened {
+			store = h.OpenLedger(h.SourceDisk.Clone(1), ledgertest.NoSnapshotLag).Store
+		}
+		indexer := searchindex.NewIndexer(store, searchindex.NewDirectory(memdisk.New(0), "/"), searchindex.Unthrottled)
+		var certified []state.SearchRoot
+		callCount := 0
+		for ; len(certified) < len(sealed) && callCount < 1000; callCount++ {
+			if next, found, _ := indexer.ComputeNext(t.Context(), certified); found {
+				certified = append(certified, next)
+			}
+		}
+		require.Equal(t, "the number of calls", callCount, len(sealed)+179)
+		for i, root := range certified {
+			if root.EndHeight != sealed[i].End.BlockCount || (root.Root == certificate.Hash{}) != (i == 1) {
+				t.Fatalf("segment %d has %+v, expected a zero root only for segment 1", i, root)
+			}
+		}
+	}
+}
