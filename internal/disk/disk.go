@@ -63,16 +63,25 @@ func ReadFile(fileSystem FS, path string) (data []byte, err error) {
 // WriteFileAtomically durably replaces the file at path. After a crash the
 // file has either its old contents or data. One writer at a time may use path.
 func WriteFileAtomically(fileSystem FS, path string, data []byte) error {
-	return replaceFile(fileSystem, path+".tmp", path, data)
+	return replaceFile(fileSystem, path+".tmp", path, data, len(data))
 }
 
-func replaceFile(fileSystem FS, temporaryPath, path string, data []byte) error {
+// WriteFileInParts is WriteFileAtomically with an fsync after every partSize bytes, so that none delays another file's for long.
+func WriteFileInParts(fileSystem FS, path string, data []byte, partSize int) error {
+	return replaceFile(fileSystem, path+".tmp", path, data, partSize)
+}
+
+func replaceFile(fileSystem FS, temporaryPath, path string, data []byte, partSize int) error {
 	file, err := fileSystem.OpenFile(temporaryPath, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = file.Sync()
+	for offset, isDone := 0, false; !isDone && err == nil; offset += partSize {
+		isDone = offset+partSize >= len(data)
+		_, err = file.WriteAt(data[offset:min(offset+partSize, len(data))], int64(offset))
+		if err == nil {
+			err = file.Sync()
+		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", temporaryPath, err)

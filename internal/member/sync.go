@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -29,11 +30,27 @@ func (m *member) openLedger() (err error) {
 }
 
 func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
-	return statesync.NewClient(statesync.Config{
+	return statesync.NewClient(m.newSyncConfig(bytesPerSecond))
+}
+
+func (m *member) newRepairClient() *statesync.Client {
+	config := m.newSyncConfig(statesync.ComputeBackfillRate(m.ledger.Store.CountMissingEntries()))
+	throttle := newThrottle(statesync.MaxBackfillRate)
+	config.ArchiveThrottle = throttle
+	if m.archiver != nil {
+		config.BackfillEvicted = func(ctx context.Context, gap logstore.Gap) (bool, error) {
+			return m.archiver.BackfillEvicted(ctx, gap, throttle)
+		}
+	}
+	return statesync.NewClient(config)
+}
+
+func (m *member) newSyncConfig(bytesPerSecond int) statesync.Config {
+	return statesync.Config{
 		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, SelectRepairable: m.selectRepairable, ConfirmTransitions: m.confirmTransitions,
 		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream,
-	})
+	}
 }
 
 // startSync starts to serve the log to peers, and to keep it durable and whole.
@@ -63,7 +80,7 @@ func (m *member) repairLog() {
 		return // Catch-up is fetching what the state needs, which comes first.
 	}
 	if m.repairClient == nil {
-		m.repairClient = m.newSyncClient(statesync.ComputeBackfillRate(m.ledger.Store.CountMissingEntries()))
+		m.repairClient = m.newRepairClient()
 	}
 	if err := m.repairClient.Repair(m.ctx); len(m.ledger.Store.Gaps())+len(m.ledger.Store.ListEvictedAssigned()) == 0 {
 		m.repairClient = nil

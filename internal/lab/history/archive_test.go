@@ -28,7 +28,7 @@ import (
 var smallLayout = logstore.Layout{FrameBits: 8, SegmentBits: 11}
 
 // newArchiveURL returns an empty prefix on the S3 server of .ci/with-s3.
-func newArchiveURL(t *testing.T) string {
+func newArchiveURL(t testing.TB) string {
 	bucketURL := os.Getenv("BULWARK_TEST_S3_URL")
 	if bucketURL == "" {
 		t.Skip("BULWARK_TEST_S3_URL is not set; run .ci/with-s3 go test ./internal/lab/history")
@@ -48,7 +48,7 @@ func archiveLog(t *testing.T, directory string, id certificate.MemberID, config 
 	return sealed
 }
 
-func writeArchiveConfig(t *testing.T, directory string, id certificate.MemberID, config archive.Config) {
+func writeArchiveConfig(t testing.TB, directory string, id certificate.MemberID, config archive.Config) {
 	require.NoError(t, os.WriteFile(filepath.Join(provision.GetMemberPath(directory, id), archive.ConfigFile), require.Value(json.Marshal(config)), 0o600))
 }
 

@@ -45,6 +45,9 @@ type Archiver struct {
 	deletion          deletionSchedule
 	// probeOrdinal counts the turns of CheckReachability.
 	probeOrdinal atomic.Uint64
+	listing      listingSchedule
+	// pageLength is maxListedCount, except in tests.
+	pageLength int
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
@@ -65,19 +68,23 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 	return &Archiver{
 		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
 		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),
-		archivedSnapshots: make(map[uint64]bool),
+		archivedSnapshots: make(map[uint64]bool), pageLength: maxListedCount,
 	}
 }
 
-// findArchivedCopy returns the copy of segment in its current version. A missing object is left for the verification to report.
-func (a *Archiver) findArchivedCopy(ctx context.Context, segment logstore.SegmentRange) (logstore.ArchivedCopy, error) {
+// findListedObject returns the object that holds the block at height. A missing one is zero, and is left for the verification to report.
+func (a *Archiver) findListedObject(ctx context.Context, height uint64) (Object, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
-	object, err := a.archive.findObject(ctx, segment.Start.BlockCount)
-	if err != nil && !isObjectUnusable(err) {
-		return logstore.ArchivedCopy{}, err
+	object, err := a.archive.findObject(ctx, height)
+	if isObjectUnusable(err) {
+		return Object{}, nil
 	}
-	return logstore.ArchivedCopy{Source: a.store.Archive(), Version: object.Version, ReadIndex: a.archive.readIndex, VerifyQC: a.verifyQC, Throttle: a.throttle}, nil
+	return object, err
+}
+
+func (a *Archiver) newArchivedCopy(object Object, throttle logstore.Throttle) logstore.ArchivedCopy {
+	return logstore.ArchivedCopy{Source: a.store.Archive(), Version: object.Version, ReadIndex: a.archive.readIndex, VerifyQC: a.verifyQC, Throttle: throttle}
 }
 
 // isObjectUnusable reports whether err shows a missing or damaged object. A failed request says nothing about the object.
@@ -109,9 +116,7 @@ func (a *Archiver) Synchronize(ctx context.Context) error {
 	if err := cmp.Or(a.archive.credentials.refresh(ctx), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
 		return errors.Join(append(failures, err)...)
 	}
-	for _, segment := range slices.SortedStableFunc(slices.Values(sealed), func(left, right logstore.SealedSegment) int {
-		return cmp.Compare(a.failureCounts[left.Start.BlockCount], a.failureCounts[right.Start.BlockCount])
-	}) {
+	for _, segment := range a.listDue(sealed, expired) {
 		height := segment.Start.BlockCount
 		if segment.IsEvicted {
 			if !a.archived[height] {
@@ -120,6 +125,10 @@ func (a *Archiver) Synchronize(ctx context.Context) error {
 			continue
 		}
 		err := a.synchronizeSegment(ctx, segment.SegmentRange, expired[height])
+		if height < a.store.GetStart().BlockCount { // it has been deleted during this pass
+			delete(expired, height)
+			continue
+		}
 		if err == nil {
 			if delete(a.failureCounts, height); a.archived[height] {
 				delete(expired, height)
@@ -132,6 +141,18 @@ func (a *Archiver) Synchronize(ctx context.Context) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// listDue returns the segments that need an upload, an eviction or a report, in the order of their attempts.
+func (a *Archiver) listDue(sealed []logstore.SealedSegment, expired map[uint64]bool) []logstore.SealedSegment {
+	due := selectSegments(sealed, func(segment logstore.SealedSegment) bool {
+		height := segment.Start.BlockCount
+		return !a.archived[height] || a.damaged[height] || expired[height]
+	})
+	slices.SortStableFunc(due, func(left, right logstore.SealedSegment) int {
+		return cmp.Compare(a.failureCounts[left.Start.BlockCount], a.failureCounts[right.Start.BlockCount])
+	})
+	return due
 }
 
 // probeEvicted looks for the object of the oldest evicted segment, so that each pass notices a
@@ -170,19 +191,26 @@ func (a *Archiver) takeDamageReports() (failures []error) {
 			a.damaged[report.Segment.Start.BlockCount] = true
 		}
 	}
+	a.listing.isComplete.Store(false)
 	clear(a.archived)
 	clear(a.archivedSnapshots)
 	a.archivedCount.Store(0)
 	return []error{fmt.Errorf("the archive cannot serve %d evicted segments, the first %s: %w", len(reports), reports[0].Segment.FileName(), reports[0].Cause)}
 }
 
-func (a *Archiver) listUnarchived(sealed []logstore.SealedSegment) []logstore.SealedSegment {
-	return slices.DeleteFunc(slices.Clone(sealed), func(segment logstore.SealedSegment) bool { return a.archived[segment.Start.BlockCount] })
+// selectSegments returns those of sealed for which isSelected is true.
+func selectSegments(sealed []logstore.SealedSegment, isSelected func(logstore.SealedSegment) bool) (selected []logstore.SealedSegment) {
+	for _, segment := range sealed {
+		if isSelected(segment) {
+			selected = append(selected, segment)
+		}
+	}
+	return selected
 }
 
 // refreshListing finds the segments that earlier runs or other members uploaded.
 func (a *Archiver) refreshListing(ctx context.Context, sealed []logstore.SealedSegment) error {
-	unarchived := a.listUnarchived(sealed)
+	unarchived := selectSegments(sealed, func(segment logstore.SealedSegment) bool { return !a.archived[segment.Start.BlockCount] })
 	if len(unarchived) == 0 {
 		return nil
 	}
@@ -205,6 +233,9 @@ func (a *Archiver) visitListed(ctx context.Context, segments []logstore.SealedSe
 		}
 		if segments[0].SegmentRange == object.SegmentRange {
 			visit(object)
+			if len(segments) == 1 {
+				break // without a request for the next page
+			}
 		}
 	}
 	return nil
@@ -251,11 +282,11 @@ func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRa
 }
 
 func (a *Archiver) evictSegment(ctx context.Context, segment logstore.SegmentRange) error {
-	archived, err := a.findArchivedCopy(ctx, segment)
+	object, err := a.findListedObject(ctx, segment.Start.BlockCount)
 	if err != nil {
 		return err
 	}
-	err = a.store.Evict(ctx, segment, archived)
+	err = a.store.Evict(ctx, segment, a.newArchivedCopy(object, a.throttle))
 	if errors.Is(err, logstore.ErrAssigned) {
 		return nil // the membership has changed during this pass
 	}

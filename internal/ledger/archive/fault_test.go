@@ -164,7 +164,7 @@ func TestScanOfAnEvictedSegmentStreamsItsFrames(t *testing.T) {
 	for _, err := range f.store.ReadFrames(t.Context(), 0, f.store.ListSealed()[0].End.BlockCount-1) {
 		require.NoError(t, err)
 	}
-	require.Equal(t, "the number of searches for the object", listingCount.Load(), 2)
+	require.Equal(t, "the number of searches for the object", listingCount.Load(), 1)
 }
 
 func openMockArchive(t *testing.T, handler http.HandlerFunc) *Archive {

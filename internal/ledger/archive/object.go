@@ -3,15 +3,19 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
+
+const hashBufferSize = 1 << 20
 
 // streamFrames downloads consecutive frames of one object with one request.
 func (a *Archive) streamFrames(ctx context.Context, object Object, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
@@ -59,6 +63,42 @@ func (a *Archive) readIndex(ctx context.Context, segment logstore.SegmentRange, 
 	return index, err
 }
 
+// ReadRange implements logstore.RangeSource.
+func (a *Archive) ReadRange(ctx context.Context, segment logstore.SegmentRange, offset, endOffset int64) ([]byte, error) {
+	reader := &objectReader{archive: a, ctx: ctx, object: Object{SegmentRange: segment, Size: endOffset}}
+	body, err := reader.openRange(offset, endOffset)
+	if getStatus(err) == http.StatusRequestedRangeNotSatisfiable {
+		err = fmt.Errorf("%w: %w", logstore.ErrUnavailable, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data := make([]byte, endOffset-offset)
+	if _, err = io.ReadFull(body, data); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: the response ends before offset %d", logstore.ErrUnavailable, endOffset)
+	}
+	return data, err
+}
+
+// hashObject returns the SHA-256 of object.
+func (a *Archive) hashObject(ctx context.Context, object Object, throttle logstore.Throttle) (digest logstore.Hash, err error) {
+	body, err := (&objectReader{archive: a, ctx: ctx, object: object}).openRange(0, object.Size)
+	if err != nil {
+		return digest, err
+	}
+	defer body.Close()
+	// Large reads take fewer system calls and timers.
+	hash, buffer := sha256.New(), make([]byte, min(object.Size, hashBufferSize))
+	for remaining := object.Size; remaining > 0 && err == nil; remaining -= hashBufferSize {
+		part := buffer[:min(remaining, hashBufferSize)]
+		_, err = io.ReadFull(body, part)
+		hash.Write(part)
+		err = cmp.Or(err, throttle(ctx, len(part)))
+	}
+	return logstore.Hash(hash.Sum(nil)), err
+}
+
 // objectReader is an io.ReaderAt that makes one range request a call.
 type objectReader struct {
 	archive *Archive
@@ -71,6 +111,9 @@ type objectReader struct {
 
 func (r *objectReader) findBytes(firstHeight, lastHeight uint64) (offset, endOffset int64, err error) {
 	segment, err := logstore.OpenSegment(r, r.object.Size, r.object.SegmentRange)
+	if err == nil {
+		err = segment.PrefetchFrameRecords()
+	}
 	if err == nil {
 		offset, endOffset, err = segment.FindBytes(firstHeight, lastHeight)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -15,24 +17,64 @@ const (
 	rotatingProbeCount = 4
 )
 
-// CheckReachability reads the footers of the objects of listProbes, lists all evicted objects and verifies
-// those that have changed. It tells the store whether its evicted entries count as available. It is safe for concurrent use.
+// listingSchedule says which evicted objects CheckReachability lists next.
+type listingSchedule struct {
+	// isComplete means that all have been listed since the start, and since the last sign of damage or of an outage.
+	isComplete atomic.Bool
+	// nextHeight is where the next page starts.
+	nextHeight atomic.Uint64
+}
+
+// CheckReachability reads the footers of the objects of listProbes, lists one page of the evicted objects, and verifies those that have
+// changed. It lists them all in its first call, after any failure, and if a probe or that page shows a missing or changed object.
+// It tells the store whether its evicted entries count as available. It is safe for concurrent use.
 func (a *Archiver) CheckReachability(ctx context.Context) (err error) {
-	defer func() { a.store.SetArchiveReachable(err == nil) }()
-	evicted := slices.DeleteFunc(slices.Clone(a.store.ListSealed()), func(segment logstore.SealedSegment) bool { return !segment.IsEvicted })
+	defer func() {
+		a.store.SetArchiveReachable(err == nil)
+		if err != nil {
+			a.listing.isComplete.Store(false)
+		}
+	}()
+	sealed := a.store.ListSealed()
+	evicted := selectSegments(sealed, isEvicted)
 	if len(evicted) == 0 {
 		return nil
 	}
+	damagedCount := a.store.CountDamagedSegments()
 	for _, segment := range a.listProbes(evicted) {
 		if err := a.probeObject(ctx, segment); err != nil {
 			return err
 		}
 	}
-	changed, err := a.compareListing(ctx, evicted)
+	listed := evicted
+	if a.listing.isComplete.Swap(true) {
+		listed = a.selectNextPage(sealed, evicted)
+	}
+	changed, err := a.compareListing(ctx, listed)
+	if err == nil && len(listed) < len(evicted) && (len(changed) > 0 || a.store.CountDamagedSegments() > damagedCount) {
+		changed, err = a.compareListing(ctx, evicted)
+	}
 	if err != nil {
 		return err
 	}
 	return a.verifyChangedObjects(ctx, changed)
+}
+
+func isEvicted(segment logstore.SealedSegment) bool { return segment.IsEvicted }
+
+// selectNextPage returns those of evicted, at least one, that the next page of the listing has. The first is a random page, so members take different turns.
+func (a *Archiver) selectNextPage(sealed, evicted []logstore.SealedSegment) []logstore.SealedSegment {
+	findFrom := func(segments []logstore.SealedSegment, height uint64) int {
+		return sort.Search(len(segments), func(i int) bool { return segments[i].Start.BlockCount >= height })
+	}
+	height := a.listing.nextHeight.Load()
+	if height == 0 {
+		height = sealed[rand.IntN(len(sealed))/a.pageLength*a.pageLength].Start.BlockCount
+	}
+	first := findFrom(sealed, evicted[findFrom(evicted, height)%len(evicted)].Start.BlockCount)
+	page := sealed[first:min(first+a.pageLength, len(sealed))]
+	a.listing.nextHeight.Store(page[len(page)-1].End.BlockCount)
+	return selectSegments(page, isEvicted)
 }
 
 // compareListing makes a gap of each of the evicted segments whose object the archive

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"slices"
 	"sort"
 
@@ -47,4 +48,21 @@ func (a *Archiver) SelectRestorable(gaps []logstore.Gap, freeBytes uint64) []log
 		}
 		return gap.IsMissing() || sealed[nextIndex-1].IsEvicted && !a.store.IsAssigned(sealed[nextIndex-1].SegmentRange)
 	})
+}
+
+// BackfillEvicted stores only the index of the last segment of a missing gap, if the archive has that segment and it would be evicted at once.
+// Otherwise it does nothing. It is safe for concurrent use.
+func (a *Archiver) BackfillEvicted(ctx context.Context, gap logstore.Gap, throttle logstore.Throttle) (isRestored bool, err error) {
+	if !gap.IsMissing() || !a.HasRetention() {
+		return false, nil
+	}
+	object, err := a.findListedObject(ctx, gap.LastHeight)
+	if err != nil || object.Size == 0 || !a.isExpired(object.End) || !a.store.CanEvict(object.SegmentRange) {
+		return false, err
+	}
+	err = a.store.RestoreEvicted(ctx, object.SegmentRange, a.newArchivedCopy(object, throttle))
+	if logstore.IsMissing(err) { // its frames may still be usable, and Synchronize replaces a damaged object
+		return false, nil
+	}
+	return err == nil, err
 }

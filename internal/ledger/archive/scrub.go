@@ -71,12 +71,12 @@ func (a *Archiver) verifyObject(ctx context.Context, segment logstore.SegmentRan
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
 	var height uint64
-	archived, err := a.findArchivedCopy(ctx, segment)
-	if err == nil {
-		height, err = a.store.VerifyCopy(ctx, segment, archived)
+	object, err := a.findListedObject(ctx, segment.Start.BlockCount)
+	if err == nil && !a.hasVerifiedDigest(ctx, segment, object) {
+		height, err = a.store.VerifyCopy(ctx, segment, a.newArchivedCopy(object, a.throttle))
 	}
 	switch {
-	case err == nil:
+	case err == nil, segment.End.BlockCount <= a.store.GetStart().BlockCount: // a deleted segment needs no object
 		return nil
 	case isObjectUnusable(err):
 		a.store.ReportDamagedCopy(segment, height, err)
@@ -84,4 +84,15 @@ func (a *Archiver) verifyObject(ctx context.Context, segment logstore.SegmentRan
 		a.store.SetCopyFailed(segment, true)
 	}
 	return fmt.Errorf("scrub the archived copy of %s: %w", segment.FileName(), err)
+}
+
+// hasVerifiedDigest reports whether object has the very bytes that an earlier verification accepted, which is much cheaper
+// to check. Otherwise the verification finds the cause.
+func (a *Archiver) hasVerifiedDigest(ctx context.Context, segment logstore.SegmentRange, object Object) bool {
+	expected, found := a.store.FindCopyDigest(segment, object.Version)
+	if !found || object.SegmentRange != segment {
+		return false
+	}
+	actual, err := a.archive.hashObject(ctx, object, a.throttle)
+	return err == nil && actual == expected
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 // ArchivedCopy is an untrusted copy of a sealed segment's file, and what its verification needs.
@@ -18,55 +21,96 @@ type ArchivedCopy struct {
 	Throttle  Throttle
 }
 
+// checkedCopy is the result of reading an ArchivedCopy.
+type checkedCopy struct {
+	verifiedCopy
+	// index has the valid frames, and encodedIndex is its sealed form.
+	index        memoryIndex
+	encodedIndex []byte
+}
+
 // VerifyCopy downloads the copy of a sealed segment, evicted or not. It checks each frame as
 // Restore does and against the local index, and the copy's index against its frames. With an
-// error, it returns a height at which the copy is unusable. Otherwise it records archived.Version.
+// error, it returns a height at which the copy is unusable. Otherwise it records archived.Version,
+// and gives the index of an evicted segment the offsets of the copy, whose QCs may have other sizes.
 func (s *Store) VerifyCopy(ctx context.Context, segment SegmentRange, archived ArchivedCopy) (height uint64, err error) {
-	reader := s.newCursor(ctx)
-	defer reader.close()
-	var index memoryIndex
-	if err := reader.verifyCopiedFrames(segment, archived, &index); err != nil {
-		return max(index.End.BlockCount, segment.Start.BlockCount), err
+	checked, hasOtherOffsets, err := s.checkSealedCopy(ctx, segment, archived)
+	if err != nil && checked.index.End != segment.End {
+		return max(checked.index.End.BlockCount, segment.Start.BlockCount), err
 	}
-	expected := index.encode()
-	actual, err := archived.ReadIndex(ctx, segment, index.getDataSize(), int64(len(expected))+1)
-	// An index of the first release has no records of citations.
-	if err == nil && !bytes.Equal(actual, expected) && !bytes.Equal(actual, index.encodeWithRecords(nil)) {
-		err = fmt.Errorf("%w: the index of the copy does not match its frames", ErrDamaged)
+	if err == nil && hasOtherOffsets {
+		s.replaceEvictedIndex(segment, checked.encodedIndex)
 	}
 	if err == nil {
-		s.storeCopyVersion(segment, archived.Version)
+		s.storeVerifiedCopy(segment, checked.verifiedCopy)
 	}
 	return segment.Start.BlockCount, err
 }
 
-// verifyCopiedFrames adds the valid frames of the copy to index.
-func (c *cursor) verifyCopiedFrames(segment SegmentRange, archived ArchivedCopy, index *memoryIndex) error {
-	sequence := frameSequence{layout: c.store.layout, nextHeight: segment.Start.BlockCount}
-	for data, err := range archived.Source.ReadFrames(c.ctx, sequence.nextHeight, segment.End.BlockCount-1) {
+// replaceEvictedIndex only logs a failed write, since wrong offsets merely cost requests.
+func (s *Store) replaceEvictedIndex(segment SegmentRange, encodedIndex []byte) {
+	s.restoreMutex.Lock()
+	defer s.restoreMutex.Unlock()
+	if !s.isEvictedAt(segment.Start.BlockCount) {
+		return
+	}
+	if err := disk.WriteFileInParts(s.fileSystem, s.getIndexPath(segment), encodedIndex, maxUnsyncedBytes); err != nil {
+		s.logger.Warn("cannot store the offsets of an archive object", "name", segment.FileName(), "error", err)
+	}
+}
+
+// checkSealedCopy is checkCopy against the local index.
+func (s *Store) checkSealedCopy(ctx context.Context, segment SegmentRange, archived ArchivedCopy) (checked *checkedCopy, hasOtherOffsets bool, err error) {
+	reader := s.newCursor(ctx)
+	defer reader.close()
+	checked, err = s.checkCopy(ctx, segment, archived, func(frame *fetchedFrame, height uint64) error {
+		location, err := reader.locateFrame(newHeightTarget(height))
 		if err != nil {
 			return err
 		}
-		location, err := c.locateFrame(newHeightTarget(sequence.nextHeight))
+		hasOtherOffsets = hasOtherOffsets || location.endOffset-location.offset != int64(len(frame.data))
+		return checkFrameRecord(&frame.Frame, location.frameRecord)
+	})
+	return checked, hasOtherOffsets, err
+}
+
+// checkCopy verifies that the copy is a whole segment with its index. checkFrame gets each frame and the height at which
+// it must start, and must authenticate the last. The result is never nil.
+func (s *Store) checkCopy(ctx context.Context, segment SegmentRange, archived ArchivedCopy, checkFrame func(*fetchedFrame, uint64) error) (*checkedCopy, error) {
+	checked, digest := new(checkedCopy), sha256.New()
+	sequence := frameSequence{layout: s.layout, nextHeight: segment.Start.BlockCount}
+	for frame, err := range verifyFetchedFrames(archived.Source.ReadFrames(ctx, sequence.nextHeight, segment.End.BlockCount-1), archived.VerifyQC) {
+		if err == nil {
+			err = frame.err
+		}
+		if err == nil {
+			err = checkFrame(frame, sequence.nextHeight)
+		}
+		if err == nil {
+			err = sequence.addNext(&frame.Frame, len(frame.data))
+		}
 		if err != nil {
-			return err
+			return checked, err
 		}
-		frame, err := parseExpectedFrame(data, location.frameRecord)
-		if err != nil {
-			return err
+		checked.index.add(&frame.Frame, len(frame.data))
+		digest.Write(frame.data)
+		if sequence.nextHeight >= segment.End.BlockCount {
+			break
 		}
-		if err := verifyFetchedFrame(frame, archived.VerifyQC); err != nil {
-			return err
-		}
-		if err := sequence.addNext(frame, len(data)); err != nil {
-			return err
-		}
-		if index.add(frame, len(data)); index.End == segment.End {
-			return nil
-		}
-		if err := archived.Throttle(c.ctx, len(data)); err != nil {
-			return err
+		if err := archived.Throttle(ctx, len(frame.data)); err != nil {
+			return checked, err
 		}
 	}
-	return cmp.Or(c.ctx.Err(), fmt.Errorf("%w: the copy ends before height %d", ErrDamaged, sequence.nextHeight))
+	if checked.index.SegmentRange != segment {
+		return checked, cmp.Or(ctx.Err(), fmt.Errorf("%w: the frames of the copy end before height %d, and give another name", ErrDamaged, sequence.nextHeight))
+	}
+	checked.encodedIndex = checked.index.encode()
+	actual, err := archived.ReadIndex(ctx, segment, checked.index.getDataSize(), int64(len(checked.encodedIndex))+1)
+	// An index of the first release has no records of citations.
+	if err == nil && !bytes.Equal(actual, checked.encodedIndex) && !bytes.Equal(actual, checked.index.encodeWithRecords(nil)) {
+		err = fmt.Errorf("%w: the index of the copy does not match its frames", ErrDamaged)
+	}
+	digest.Write(actual)
+	checked.verifiedCopy = verifiedCopy{archived.Version, Hash(digest.Sum(nil))}
+	return checked, cmp.Or(err, archived.Throttle(ctx, len(actual)))
 }

@@ -24,8 +24,9 @@ type cursor struct {
 	isEvicted bool
 	// buffer holds the last frame that was read from file.
 	buffer []byte
-	// evicted reads the frames of an evicted segment.
-	evicted frameStream
+	// evicted reads the frames of an evicted segment, and runLength counts the consecutive ones so far.
+	evicted   frameStream
+	runLength int
 }
 
 func (s *Store) newCursor(ctx context.Context) *cursor { return &cursor{store: s, ctx: ctx} }
@@ -108,34 +109,7 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 		c.buffer = data
 		return data, c.reportDamage(err)
 	}
-	height := location.firstHeight
-	if c.store.Archive() == nil {
-		return nil, fmt.Errorf("height %d is evicted and no archive is configured: %w", height, ErrUnavailable)
-	}
-	archive := c.store.archive.Load()
-	var data []byte
-	var err error
-	fetch := func() { data, err = c.evicted.readFrame(c.ctx, archive, height, c.segment.End.BlockCount-1) }
-	if c.gate == nil {
-		fetch()
-	} else if err := c.gate(fetch); err != nil {
-		return nil, err
-	}
-	if err == nil {
-		err = verifyExpectedFrame(data, location.frameRecord, archive.verifyQC)
-	}
-	sentinel := ErrArchiveFailed
-	if IsMissing(err) {
-		sentinel = ErrUnavailable
-		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, err)
-	} else if err != nil {
-		c.store.SetCopyFailed(c.segment.SegmentRange, true)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: read height %d from the archive: %w", sentinel, height, err)
-	}
-	c.evicted.nextHeight = location.end.BlockCount
-	return data, nil
+	return c.readEvicted(location)
 }
 
 // verifyExpectedFrame authenticates untrusted data against a local index record.

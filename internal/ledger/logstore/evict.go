@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
@@ -85,7 +86,8 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived Archiv
 		return fmt.Errorf("evict %s: it must have a sealed successor, and the store an archive", segment.FileName())
 	}
 	// The download holds no lock, so a slow archive delays no Restore.
-	if _, err := s.VerifyCopy(ctx, segment, archived); err != nil {
+	checked, _, err := s.checkSealedCopy(ctx, segment, archived)
+	if err != nil {
 		return fmt.Errorf("verify the archived copy of %s: %w", segment.FileName(), err)
 	}
 	s.restoreMutex.Lock()
@@ -95,28 +97,61 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived Archiv
 	if err := reader.seekSealed(segment); err != nil {
 		return err
 	}
-	if err := reader.reportDamage(reader.segment.VerifyIndex()); err != nil {
+	if err := s.installEvicted(checked); err != nil {
 		return err
 	}
-	size, err := reader.file.Size()
-	if err != nil {
-		return err
-	}
-	index := make([]byte, reader.segment.getIndexSize())
-	if err := readFully(reader.file, index, size-int64(len(index))); err != nil {
-		return err
-	}
-	evicted := SealedSegment{SegmentRange: segment, IsEvicted: true}
-	indexPath := s.getPath(segmentsDirectory, evicted.getLocalName())
-	if err := disk.WriteFileAtomically(s.fileSystem, indexPath, index); err != nil {
-		return err
-	}
-	if !s.markEvicted(evicted) {
-		return errors.Join(fmt.Errorf("evict %s: %w", segment.FileName(), ErrAssigned), s.fileSystem.Remove(indexPath))
-	}
-	s.clearDamage(segment)
 	// If a crash undoes the removal, Open prefers the complete file.
 	return s.fileSystem.Remove(s.getPath(segmentsDirectory, segment.FileName()))
+}
+
+// RestoreEvicted is Restore followed by Evict, with one download and without storing a frame. segment must
+// be the last of a missing gap, and precede a sealed one. An interrupted download is not resumed.
+func (s *Store) RestoreEvicted(ctx context.Context, segment SegmentRange, archived ArchivedCopy) error {
+	s.restoreMutex.Lock()
+	defer s.restoreMutex.Unlock()
+	current := s.view.Load()
+	isLastOfGap := slices.ContainsFunc(current.listMissing(), func(missing SegmentRange) bool {
+		return missing.End == segment.End && missing.Start.BlockCount <= segment.Start.BlockCount
+	})
+	if !isLastOfGap || segment.End.BlockCount >= current.getSealedEnd().BlockCount {
+		return fmt.Errorf("%s does not end a gap before a sealed segment: %w", segment.FileName(), ErrUnavailable)
+	}
+	job := restoration{cursor: s.newCursor(ctx)}
+	defer job.close()
+	job.nextHeight = segment.End.BlockCount
+	checked, err := s.checkCopy(ctx, segment, archived, func(frame *fetchedFrame, _ uint64) error {
+		job.last = &Frame{Last: frame.Last}
+		job.collectSeal(&frame.Frame)
+		return nil
+	})
+	if err == nil {
+		err = job.authenticateFrames()
+	}
+	if err == nil {
+		err = s.installEvicted(checked)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the index of %s: %w", segment.FileName(), err)
+	}
+	return s.removePartials(segment)
+}
+
+func (s *Store) getIndexPath(segment SegmentRange) string {
+	return s.getPath(segmentsDirectory, SealedSegment{segment, true}.getLocalName())
+}
+
+// installEvicted stores the index of the copy, so that a read knows the offsets of its frames. It needs restoreMutex.
+func (s *Store) installEvicted(checked *checkedCopy) error {
+	segment := checked.index.SegmentRange
+	s.storeVerifiedCopy(segment, checked.verifiedCopy)
+	if err := disk.WriteFileInParts(s.fileSystem, s.getIndexPath(segment), checked.encodedIndex, maxUnsyncedBytes); err != nil {
+		return err
+	}
+	if !s.markEvicted(SealedSegment{SegmentRange: segment, IsEvicted: true}) {
+		return errors.Join(fmt.Errorf("evict %s: %w", segment.FileName(), ErrAssigned), s.fileSystem.Remove(s.getIndexPath(segment)))
+	}
+	s.clearDamage(segment)
+	return nil
 }
 
 // markEvicted consults the assignment at the last moment, since the membership may have changed during the download.

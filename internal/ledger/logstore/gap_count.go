@@ -43,9 +43,11 @@ func (s *Store) SetCopyFailed(segment SegmentRange, hasFailed bool) {
 
 // ListFailedCopies returns the evicted segments for which SetCopyFailed has recorded a failure.
 func (s *Store) ListFailedCopies() (segments []SegmentRange) {
-	for _, segment := range s.ListSealed() {
-		if _, hasFailed := s.failedCopies.Load(segment.SegmentRange); hasFailed && segment.IsEvicted {
-			segments = append(segments, segment.SegmentRange)
+	current := s.view.Load()
+	for key := range s.failedCopies.Range {
+		segment := key.(SegmentRange)
+		if sealed, _ := current.findSealed(newHeightTarget(segment.Start.BlockCount)); sealed == (SealedSegment{segment, true}) {
+			segments = append(segments, segment)
 		}
 	}
 	return segments

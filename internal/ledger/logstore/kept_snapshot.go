@@ -25,7 +25,7 @@ const (
 	snapshotNameFormat = "%012d-%d-%s.snapshot"
 
 	// A store keeps one snapshot for every 1 << snapshotIntervalBits segments, and for every snapshotIntervalDuration.
-	snapshotIntervalBits     = 2
+	snapshotIntervalBits     = 1
 	snapshotIntervalDuration = 7 * 24 * time.Hour
 )
 

@@ -185,11 +185,14 @@ func (r *restoration) backfillSegment(gap Gap) (err error) {
 		r.writer.index.fingerprints = make([]uint32, 0, 1<<r.store.layout.SegmentBits)
 	}
 	firstHeight := r.nextHeight
-	for data, err := range r.source.ReadFrames(r.ctx, firstHeight, gap.LastHeight) {
+	for frame, err := range verifyFetchedFrames(r.source.ReadFrames(r.ctx, firstHeight, gap.LastHeight), r.verifyQC) {
 		if err != nil {
 			return r.recordSourceFailure(err)
 		}
-		if err := r.addFetched(data); err != nil {
+		if frame.err != nil {
+			return frame.err
+		}
+		if err := r.addFrame(&frame.Frame, frame.data); err != nil {
 			return err
 		}
 		if r.nextHeight > gap.LastHeight {
@@ -311,9 +314,7 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 	if err := r.addNext(frame, len(data)); err != nil {
 		return err
 	}
-	if frame.Last.Sealed && !frame.isGenesis() {
-		r.seals = append(r.seals, frame.Certified)
-	}
+	r.collectSeal(frame)
 	if err := r.writer.add(frame, data); err != nil {
 		return err
 	}
@@ -323,6 +324,12 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 	}
 	r.unsyncedBytes = 0
 	return r.writer.file.Sync()
+}
+
+func (r *restoration) collectSeal(frame *Frame) {
+	if frame.Last.Sealed && !frame.isGenesis() {
+		r.seals = append(r.seals, frame.Certified)
+	}
 }
 
 // checkLastFrame checks the last written frame against the local index or the frame after it.

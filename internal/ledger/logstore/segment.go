@@ -86,6 +86,17 @@ func (s *Segment) FindBytes(firstHeight, lastHeight uint64) (offset, endOffset i
 	return first.offset, last.endOffset, err
 }
 
+// PrefetchFrameRecords reads the index records of all frames at once, for a file on which each read is a request.
+func (s *Segment) PrefetchFrameRecords() error {
+	const maxSize = 1 << 20 // a faulty footer must not size a buffer
+	index, isSealed := s.index.(*sealedIndex)
+	if !isSealed || index.nodesOffset > maxSize {
+		return nil
+	}
+	_, err := index.read(0, index.nodesOffset)
+	return err
+}
+
 // frameLocation is the index record of a frame with its start.
 type frameLocation struct {
 	frameRecord
@@ -132,10 +143,20 @@ func (s *Segment) readEncoded(location frameLocation, buffer []byte) ([]byte, er
 // parseExpectedFrame parses data and checks that it is the frame of record.
 func parseExpectedFrame(data []byte, record frameRecord) (*Frame, error) {
 	frame, err := ParseFrame(data)
-	if err == nil && (frame.Last.Hash() != record.lastHash || frame.End() != record.end) {
-		return nil, fmt.Errorf("%w: the frame that ends at height %d is not the one in the index", ErrDamaged, frame.Last.Height)
+	if err == nil {
+		err = checkFrameRecord(frame, record)
 	}
-	return frame, err
+	if err != nil {
+		return nil, err
+	}
+	return frame, nil
+}
+
+func checkFrameRecord(frame *Frame, record frameRecord) error {
+	if frame.Last.Hash() != record.lastHash || frame.End() != record.end {
+		return fmt.Errorf("%w: the frame that ends at height %d is not the one in the index", ErrDamaged, frame.Last.Height)
+	}
+	return nil
 }
 
 // readFully reports a failed read as damage, as an unreadable sector is.

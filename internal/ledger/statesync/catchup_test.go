@@ -226,14 +226,14 @@ func TestBackfillIsCountedAndThrottled(t *testing.T) {
 	}
 	client.config.Throttle = func(_ context.Context, byteCount int) error { chargedBytes += byteCount; return nil }
 	require.NoError(t, client.Repair(newTestContext(t)))
-	// The last frame of each segment ends its response early, and is not charged.
-	if chargedBytes < expectedBytes/2 || chargedBytes > expectedBytes || local.Store.CountMissingEntries() > 0 {
+	// The first height of each segment takes 8 bytes.
+	if chargedBytes < expectedBytes || chargedBytes > expectedBytes+8*len(local.Store.ListSealed()) || local.Store.CountMissingEntries() > 0 {
 		t.Errorf("%d of %d bytes were charged, and %d entries are missing", chargedBytes, expectedBytes, local.Store.CountMissingEntries())
 	}
 }
 
 func TestBackfillRateGrowsWithTheGap(t *testing.T) {
-	for missingCount, expected := range map[uint64]int{0: minBackfillRate, 6_500_000: minBackfillRate, 20_000_000: 15_500_000, 66e9: MaxDownloadRate} {
+	for missingCount, expected := range map[uint64]int{0: minBackfillRate, 6_500_000: minBackfillRate, 20_000_000: 15_500_000, 66e9: MaxBackfillRate} {
 		if actual := ComputeBackfillRate(missingCount); actual != expected {
 			t.Errorf("ComputeBackfillRate(%d) = %d, expected %d", missingCount, actual, expected)
 		}

@@ -37,6 +37,10 @@ type Config struct {
 	GetLeader func() certificate.MemberID
 	// Throttle, if set, paces all downloads from peers together.
 	Throttle logstore.Throttle
+	// ArchiveThrottle, if set, paces the repair of missing and damaged segments from the archive.
+	ArchiveThrottle logstore.Throttle
+	// BackfillEvicted, if set, is called before a segment of gap is restored from the archive, and may store its index instead.
+	BackfillEvicted func(ctx context.Context, gap logstore.Gap) (isRestored bool, err error)
 	// SelectRepairable, if set, returns those of gaps from which Repair may restore a segment now. It may modify gaps.
 	SelectRepairable func(gaps []logstore.Gap) []logstore.Gap
 	// ConfirmTransitions returns when the membership of Ledger is known to be the latest. It gets

@@ -26,11 +26,13 @@ const (
 	// stateGapCount gaps are tried in one round of a catch-up. A damaged one may have every frame that the state needs.
 	stateGapCount = 4
 
-	// MaxDownloadRate is the bytes a second that a member downloads from all peers
-	// together. It restores six hours of peak load in under four minutes, with half a core.
+	// MaxDownloadRate is the bytes a second that a member downloads from all peers together before
+	// it votes. It restores six hours of peak load in under four minutes, with half a core.
 	MaxDownloadRate = 30 << 20
 	minBackfillRate = 12 << 20
-	// backfillDuration is the time over which a backfill is spread, within those two rates.
+	// MaxBackfillRate is half of a link of 1 Gbit/s, which leaves the other half to the votes.
+	MaxBackfillRate = 62_500_000
+	// backfillDuration is the time over which a backfill is spread, between minBackfillRate and MaxBackfillRate.
 	backfillDuration = 200 * time.Second
 	// typicalEntrySize is the stored size of an entry of the default load.
 	typicalEntrySize = 155
@@ -39,7 +41,7 @@ const (
 // ComputeBackfillRate returns the bytes a second at which to fetch missingCount
 // entries. The member votes meanwhile, so a short backfill yields to approvals.
 func ComputeBackfillRate(missingCount uint64) int {
-	return int(min(max(float64(missingCount)*typicalEntrySize/backfillDuration.Seconds(), minBackfillRate), MaxDownloadRate))
+	return int(min(max(float64(missingCount)*typicalEntrySize/backfillDuration.Seconds(), minBackfillRate), MaxBackfillRate))
 }
 
 // Repair restores the missing and damaged segments of the log, and the assigned ones that are evicted, from the archive
@@ -165,13 +167,17 @@ func (c *Client) restoreFromArchive(ctx context.Context, peers *peerSet, gap log
 	if archive == nil || ctx.Err() != nil {
 		return false
 	}
-	if gap.IsEvicted && c.config.Throttle != nil {
-		archive = throttledSource{archive, c.config.Throttle}
+	throttle := c.config.ArchiveThrottle
+	if gap.IsEvicted {
+		throttle = c.config.Throttle
+	}
+	if throttle != nil {
+		archive = throttledSource{archive, throttle}
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	startTime := time.Now()
-	if err := c.ledger.RestoreSegment(ctx, gap, archive); err != nil {
+	if err := c.restoreIndexOrSegment(ctx, gap, archive); err != nil {
 		level := slog.LevelDebug
 		if duration := time.Since(startTime); duration > slowArchiveFailure {
 			level, peers.archiveRetryTime = slog.LevelWarn, time.Now().Add(archiveBackoffFactor*duration)
@@ -183,7 +189,17 @@ func (c *Client) restoreFromArchive(ctx context.Context, peers *peerSet, gap log
 	return true
 }
 
-// throttledSource paces the download of assigned segments, which can last for days while the member serves every entry.
+func (c *Client) restoreIndexOrSegment(ctx context.Context, gap logstore.Gap, archive logstore.Source) error {
+	// On a slow link only a download that can be resumed ends.
+	if c.config.BackfillEvicted != nil && c.ledger.Store.GetResumeHeight(gap) == 0 {
+		if isRestored, err := c.config.BackfillEvicted(ctx, gap); isRestored || err != nil {
+			return err
+		}
+	}
+	return c.ledger.RestoreSegment(ctx, gap, archive)
+}
+
+// throttledSource paces downloads that can last for days while the member votes.
 type throttledSource struct {
 	logstore.Source
 	throttle logstore.Throttle
