@@ -51,6 +51,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [log-store](log-store.md): The log's format, compression and hashing
 - [segment-holders](segment-holders.md): Each segment has f + 1 holders
 - [retention](retention.md): Deleting old entries without losing a retained one or excusing a liar
+- [year-seven-archive](year-seven-archive.md): Replacing a member, and idling, with 63,000 objects in the archive
 - [catch-up](catch-up.md): Snapshot starts, backfill and their cost
 - [transport](transport.md): Connections between members
 - [api-port](api-port.md): Protecting the API port from callers without a key

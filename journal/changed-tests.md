@@ -234,3 +234,12 @@ By a model that wrote none of these changes, against `12dbf6b1` or the test's fi
 | roster `TestErrorsNameTheRowAndCause` | Required: a person without a key is now valid. A key under another header, and a footer that reads as such a person, are refused. |
 | lab `TestTargets` | As strict: each old scenario has the same or a lower limit in the catalog. `leader-slow` and `leader-censors-site` still allow 1.5 s, which is above the bound of 1.2 s for one Byzantine leader. |
 | history `TestMembersDeleteAndANewOneJoins` | As strict: the added wait has the test's usual timeout, and no assertion changed. The race that it avoids is a known issue in the README. |
+
+The backfill at the speed of the link and the shorter interval of snapshots changed these.
+
+| Test | Verdict |
+|---|---|
+| statesync `TestBackfillIsCountedAndThrottled` | Stricter: every frame must be charged, where half was enough. It allows the 8 bytes of each segment's first height. |
+| statesync `TestBackfillRateGrowsWithTheGap`, audit `TestEveryDamagedFileOfAMirrorIsReportedAndRepaired`, logstore `TestDamagedSnapshotIsNeverReturnedAndCanBeReplaced` | As strict: they expect the new maximum rate and the new interval. |
+| archive `TestScanOfAnEvictedSegmentStreamsItsFrames` | Stricter: one search for the object in place of two. |
+| audit `mixedPolicy` | Stricter: it named a role that nobody had and permitted no redemption, so every review of an action and every redemption in those tests was denied. |

@@ -27,8 +27,9 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 ## Could cause delays
 
 - The cost of a change does not count the grants and keys that a changed principal already has.
-- `findStart` in `internal/audit` does not check a member's claimed start again after a transient failure. With `--member`, the audit would then wait for deleted entries until its timeout.
-- The scan for approvers does not stop at a deleted segment, and a segment that no quorum can read stops the search index of every later one.
+- A member that was down during a deletion and returns under a legal hold keeps its earlier start. It reports the segments that it had evicted, and the others have deleted, as damaged until the hold ends.
+- A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
+- `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
 - A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
 - `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.

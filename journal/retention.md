@@ -34,3 +34,16 @@ scanning the interval, so the adoption of a later base was needed anyway. One sn
 
 **Tests.** `TestCrashAtEveryStepOfADeletionKeepsTheRetainedLog` and `TestLedgerRestartsAfterACrashAtEveryStepOfADeletion` crash after every disk operation.
 `TestSourceCannotHideRetainedEntriesBehindItsStart` has a member that really deletes too much. `TestMembersDeleteAndANewOneJoins` runs four members and an S3 server.
+
+## A review by a second model
+
+It ran four member processes with real segments, redemptions and an S3 server. `strace` killed three of them, one each before the rename of `log-start`, the removal of a segment and the removal of a snapshot.
+All finished the deletion after a restart, the archive's objects went 15 minutes later, and a member with an empty disk then served a replay of the retained log. No retained entry was lost. It found or confirmed these defects:
+
+| Defect | Fix |
+|---|---|
+| A member that started alone, with a state from before a legal hold, deleted the held entries within 20 s. A member that was cut off would have deleted their objects too. | A member deletes only while its tip is recent and its membership confirmed (`TestMemberThatMissedALegalHoldDeletesNothing`). |
+| An audit whose entries were deleted under it waited for its timeout. With `--source` on a running member's log, it reported damage. | It ends once f + 1 members, or its only source, report the deletion. That needs no proof, since exit code 4 claims nothing. |
+| One busy answer made an audit ignore a member's start for good. | The check is repeated if f + 1 members make the claim, or with `--member`. One faulty member therefore still delays nothing. |
+| A deletion during a pass of the archiver counted as a failed task. | The pass ignores a segment before the start. |
+| The scan for approvers retried a deleted entry for ever. | It ends at the minimum index. |

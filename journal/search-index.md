@@ -17,8 +17,15 @@ The auditor takes the roots from a certified snapshot, and checks any single mem
 
 The buckets of an entry belong to rules version 5. `TestRootAndBucketsAreFixed` pins a root, since a change in `describe` would otherwise split a council of two releases.
 
-**Not done.** `report --principal` needs the leases and freezes of all principals, and the uses of what a principal reviewed, so it still scans. The archive has no index files.
-A segment that no quorum can read stops the certification of all later ones, which are then scanned.
+**A lost segment** stopped the certification of all later ones. A member now states a zero root for blocks that it has been unable to read for an hour. That takes a quorum too, so a few
+members with a gap cost no index. An outage of the archive does not count.
+
+**A principal's report** needs entries of others: the requests that the principal reviewed, their uses, and the ends of leases. All are about the row's resource, so a first pass collects those resources and the second
+queries their buckets too. A query for each segment, with only the resources whose rows are open there, would serve busy reviewers and `--limit` as well, but couples two scans. It was not built.
+
+**A Parquet part** is 2^20 indexes, and a segment 2^20 of weight, so no segment lies within one part. A filtered export therefore scans consecutive parts as one range.
+
+**Not done.** The archive has no index files.
 The roots take 48 bytes of the state for each segment, 3 MB after seven years, and stay after a deletion. A query makes one request for each segment.
 
 **Measured.** An [indexed search](../docs/audit.md#measurements) costs a sixteenth of a scan, against a target of a twentieth, with segments a sixteenth of the real size. At the real size, the index files take 2% of the log.

@@ -3,12 +3,12 @@
 **Problem.** A full replay of seven years takes weeks of one core. `--from` and `--to` could split it, but only a mirror had snapshots, which it computed from the genesis.
 From the members, the last part first applied all the others. Nothing checked that the parts covered the log.
 
-**Decision.** Members keep a certified snapshot for every four segments, the same that [a deletion](retention.md) needs, and serve them to auditors. A shard restores the last one before its start.
+**Decision.** Members keep a certified snapshot for every two segments, the same that [a deletion](retention.md) needs, and serve them to auditors. A shard restores the last one before its start.
 
 | Choice | Reason |
 |---|---|
 | A shard uses only a snapshot whose digest entry is before its start. | An earlier shard then recomputes that digest. With its own, the quorum's word would be the only evidence for the state. |
-| Boundaries divide the entries evenly, and are not moved to snapshots. | A log of 32 million entries has 8 snapshots, too few for 32 cores. Applying entries costs a sixth of deciding them, with redemptions. |
+| Boundaries divide the entries evenly, and are not moved to snapshots. | A log of 32 million entries has 16 snapshots, too few for 32 cores. Applying entries costs a sixth of deciding them, with redemptions. |
 | Boundaries ignore the last eighth of a shard or less. | Shards start at different times on a growing log, with no coordinator. At 66 billion entries and 1,000 shards they agree for 7 hours. If they do not, `join` fails and names `--to`. |
 | Each shard prints its boundary headers and the digests of its states there. | The headers prove one chain. The digests also catch a restored state that differs from a replayed one. |
 | The outputs have a checksum and no signature. | The shards are the auditor's own processes, and have no key that a forger on that machine would lack. |

@@ -203,47 +203,85 @@ func (e *ParquetExport) checkNoOtherFiles() error {
 
 func (e *ParquetExport) writeParts(ctx context.Context, tip *certificate.Header, parts []Range, totalCount uint64, onProgress ProgressFunc) error {
 	workerCount, doneCount := e.reader.config.WorkerCount, uint64(0)
-	mode := readMode{selectEntry: e.filter.newSelector(), leavesActions: true, workerCount: max(workerCount/max(len(parts), 1), 1)}
+	mode := e.filter.newReadMode()
+	// A part is no segment, so only a scan of consecutive parts can use the search index.
+	runs := slices.Collect(slices.Chunk(parts, 1))
+	if mode.query != nil {
+		runs = joinConsecutiveParts(parts)
+	}
+	mode.leavesActions, mode.workerCount = true, max(workerCount/max(len(runs), 1), 1)
+	recordPart := func(writer *partWriter) error {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.cursor.Parts[writer.number] = writer.part
+		doneCount += writer.selection.ToIndex - writer.selection.FromIndex
+		if onProgress != nil {
+			onProgress(doneCount, totalCount)
+		}
+		if time.Since(e.savedAt) < cursorSaveInterval {
+			return nil
+		}
+		e.savedAt = time.Now()
+		return e.file.save(e.cursor)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
-	for _, selection := range parts {
-		group.Go(func() error {
-			part, err := e.writePart(ctx, tip, selection, mode)
-			if err != nil {
-				return err
-			}
-			e.mutex.Lock()
-			defer e.mutex.Unlock()
-			e.cursor.Parts[selection.FromIndex>>e.reader.layout.SegmentBits] = part
-			if doneCount += selection.ToIndex - selection.FromIndex; onProgress != nil {
-				onProgress(doneCount, totalCount)
-			}
-			if time.Since(e.savedAt) < cursorSaveInterval {
-				return nil
-			}
-			e.savedAt = time.Now()
-			return e.file.save(e.cursor)
-		})
+	for _, run := range runs {
+		group.Go(func() error { return e.writeRun(ctx, tip, run, mode, recordPart) })
 	}
 	return group.Wait()
 }
 
-func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, selection Range, mode readMode) (parquetPart, error) {
-	start, end, err := e.reader.findBounds(ctx, tip, selection)
+func joinConsecutiveParts(parts []Range) (runs [][]Range) {
+	for i, part := range parts {
+		if i == 0 || parts[i-1].ToIndex != part.FromIndex {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], part)
+	}
+	return runs
+}
+
+// writeRun writes consecutive parts with one scan, and calls recordPart for each.
+func (e *ParquetExport) writeRun(ctx context.Context, tip *certificate.Header, parts []Range, mode readMode, recordPart func(*partWriter) error) error {
+	start, end, err := e.reader.findBounds(ctx, tip, Range{FromIndex: parts[0].FromIndex, ToIndex: parts[len(parts)-1].ToIndex})
 	if err != nil {
-		return parquetPart{}, err
+		return err
 	}
-	writer := &partWriter{directory: e.directory, filter: e.filter, number: selection.FromIndex >> e.reader.layout.SegmentBits}
-	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
-	writer.part = parquetPart{FromIndex: e.reader.getStart().LogSize, ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
+	if start.LogSize > parts[0].FromIndex {
+		return fmt.Errorf("%w (the retained log now starts at index %d)", errDeletionRace, start.LogSize)
+	}
+	writer := e.newPartWriter(parts[0])
 	err = e.reader.newLinker(&e.filter).scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
-		return func() error { return writer.addChunk(records, next.entries) }
+		return func() error {
+			// A writer ignores the entries of other parts.
+			for len(parts) > 0 {
+				if err := writer.addChunk(records, next.entries); err != nil || next.last.LogSize < parts[0].ToIndex {
+					return err
+				}
+				if err := writer.commitDay(); err != nil {
+					return err
+				}
+				if err := recordPart(writer); err != nil {
+					return err
+				}
+				parts = parts[1:]
+				if len(parts) > 0 {
+					writer = e.newPartWriter(parts[0])
+				}
+			}
+			return nil
+		}
 	})
-	if err == nil {
-		err = writer.commitDay()
-	}
 	if writer.file != nil {
 		writer.file.discard()
 	}
-	return writer.part, err
+	return err
+}
+
+func (e *ParquetExport) newPartWriter(selection Range) *partWriter {
+	writer := &partWriter{directory: e.directory, filter: e.filter, selection: selection, number: selection.FromIndex >> e.reader.layout.SegmentBits}
+	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
+	writer.part = parquetPart{FromIndex: e.reader.getStart().LogSize, ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
+	return writer
 }

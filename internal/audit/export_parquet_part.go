@@ -12,6 +12,7 @@ import (
 type partWriter struct {
 	directory string
 	number    uint64
+	selection Range
 	filter    Filter
 	part      parquetPart
 	// file, at name in the export, takes the entries before dayEnd. It is nil between days.

@@ -51,12 +51,10 @@ type FrameSource interface {
 
 // logSource is a member or a Source.
 type logSource interface {
-	fmt.Stringer
+	snapshotSource
 	FrameSource
 	fetchNote(ctx context.Context) ([]byte, error)
 	fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error)
-	// fetchSnapshot returns an unverified snapshot, and the index of its digest entry.
-	fetchSnapshot(ctx context.Context, query snapshotQuery) (digestIndex uint64, data []byte, err error)
 	// fetchAnswer returns an unverified answer to query for the segment that starts at height.
 	fetchAnswer(ctx context.Context, height uint64, query searchindex.Query) ([]byte, error)
 }
@@ -83,7 +81,7 @@ type Config struct {
 	// links between sites, which carry the votes. If it is empty, FetchTip selects
 	// the nearest. A name that no member has spreads reads over all members.
 	Site string
-	// Archive, if set, is tried before the members for every chunk.
+	// Archive, if set, is tried before the members for every chunk, and for snapshots if it is an *archive.Archive.
 	Archive FrameSource
 	// WorkerCount is the number of chunks read at once; 0 means one per core.
 	WorkerCount int

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/describe"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 )
 
 // defaultReportBacklog bounds the rows in memory.
@@ -137,7 +138,9 @@ func (r *ReportRow) settle(now time.Time) (isFinal bool) {
 // reporter holds the rows that are open, and those behind them.
 type reporter struct {
 	filter Filter
-	yield  func(*ReportRow) bool
+	// query, if not nil, selects every entry on which a matching row depends.
+	query searchindex.Query
+	yield func(*ReportRow) bool
 	queue  []*ReportRow
 	rows   map[certificate.RequestKey]*ReportRow
 	ends   operationEnds
@@ -176,13 +179,17 @@ func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRo
 	if err != nil {
 		return Coverage{}, err
 	}
-	report := &reporter{filter: filter, yield: yield, earlierKeys: make(map[certificate.RequestKey]bool), earliestTime: tip.Time.Time()}
+	return r.reportWithQuery(ctx, tip, filter, newResourceQuery(filter), yield)
+}
+
+func (r *Reader) reportWithQuery(ctx context.Context, tip *certificate.Header, filter Filter, query searchindex.Query, yield func(*ReportRow) bool) (Coverage, error) {
+	report := &reporter{filter: filter, query: query, yield: yield, earlierKeys: make(map[certificate.RequestKey]bool), earliestTime: tip.Time.Time()}
 	coverage, err := r.scanReport(ctx, tip, report)
 	if err != nil || report.isStopped || len(report.earlierKeys) == 0 {
 		return coverage, err
 	}
 	filter.Range = Range{Since: report.earliestTime, ToIndex: report.firstIndex}
-	earlierCoverage, err := r.scanReport(ctx, tip, &reporter{filter: filter, yield: yield, selectedKeys: report.earlierKeys})
+	earlierCoverage, err := r.scanReport(ctx, tip, &reporter{filter: filter, query: query, yield: yield, selectedKeys: report.earlierKeys})
 	coverage.IsStale = coverage.IsStale || earlierCoverage.IsStale
 	return coverage, err
 }
@@ -213,8 +220,7 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, report *reporter, start, end position) (Coverage, error) {
 	filter := report.filter
 	var now time.Time // the latest that is authenticated
-	// A principal's rows depend on the entries of others, such as the end of a lease. Those are about the same resource.
-	mode := readMode{selectEntry: newReportSelector(filter), query: (&Filter{Resource: filter.Resource}).newIndexQuery()}
+	mode := readMode{selectEntry: newReportSelector(filter), query: report.query}
 	err := r.newLinker(&Filter{}).scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {

@@ -44,8 +44,8 @@ func (f *Filter) newReadMode() readMode {
 
 // indexedSegment is a segment whose search index the log has certified.
 type indexedSegment struct {
-	startHeight uint64
-	root        certificate.Hash
+	startHeight, entryCount uint64
+	root                    certificate.Hash
 }
 
 // listIndexedSegments returns those between two positions. Without a recent snapshot, it returns fewer or none.
@@ -61,12 +61,12 @@ func (r *Reader) listIndexedSegments(ctx context.Context, tip *certificate.Heade
 	if err != nil {
 		return nil, err
 	}
-	var height uint64
+	var height, index uint64
 	for _, certified := range machine.Directory().ListSearchRoots() {
 		if certified.Root != (certificate.Hash{}) && height >= start.Height && certified.EndHeight <= end.Height {
-			segments = append(segments, indexedSegment{height, certified.Root})
+			segments = append(segments, indexedSegment{height, certified.EndIndex - index, certified.Root})
 		}
-		height = certified.EndHeight
+		height, index = certified.EndHeight, certified.EndIndex
 	}
 	return segments, nil
 }

@@ -20,8 +20,8 @@ import (
 )
 
 const mixedPolicy = `
-permit (principal, action == Action::"floodgate.open", resource);
-@reviewers("1 administrator") permit (principal, action == Action::"breaker.open", resource);
+permit (principal, action in [Action::"floodgate.open", Action::"approval.redeem"], resource);
+@reviewers("1 admin") permit (principal, action == Action::"breaker.open", resource);
 @lease("acquire") permit (principal, action == Action::"lease.acquire", resource);
 @lease("release") permit (principal, action == Action::"lease.release", resource);`
 

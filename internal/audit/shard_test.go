@@ -1,9 +1,13 @@
 package audit
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +16,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -130,5 +136,32 @@ func TestJoinRefusesMissingOverlappingAndAlteredShards(t *testing.T) {
 				t.Errorf("set %d gives %v, expected %q", i, err, expected)
 			}
 		}
+	}
+}
+
+func TestShardStartsFromASnapshotInTheArchive(t *testing.T) {
+	t.Parallel()
+	bucketURL := os.Getenv("BULWARK_TEST_S3_URL")
+	if bucketURL == "" {
+		t.Skip("BULWARK_TEST_S3_URL is not set; run .ci/with-s3 go test ./internal/audit")
+	}
+	deleted, _ := newDeletedHistory(t)
+	for _, h := range []*ledgertest.History{ledgertest.NewHistory(t, testMemberCount).GrowKept(600), deleted} {
+		bucket := require.Value(archive.Open(archive.Config{URL: bucketURL + "/" + rand.Text()}, h.Chain.Council.ID()))
+		archiver := archive.NewArchiver(bucket, h.Source.Store, archive.Config{}, h.Chain.Council.VerifyQC, searchindex.Unthrottled, slog.New(slog.DiscardHandler))
+		require.NoError(t, errors.Join(archiver.Synchronize(t.Context()), archiver.UploadSnapshots(t.Context())))
+		honest := serveLedger(t, h, h.Source).newHandler()
+		member := routeByPath("snapshot", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.RawQuery == fmt.Sprint("before=", h.Chain.Tip.LogSize): // a member's newest snapshot proves its start
+				honest.ServeHTTP(w, r)
+			case h == deleted: // no replay can start without the archive's
+				http.NotFound(w, r)
+			default:
+				t.Errorf("a member was asked for the snapshot %s", r.URL.RawQuery)
+			}
+		}), honest)
+		reader := newHistoryReader(t, h, Config{Archive: bucket}, member, member, member, member)
+		require.Equal(t, "the root of the shards", require.Value(joinResults(replayShards(t, reader, ReplayOptions{Full: true}, 4)...)).Root, h.Chain.Tip.Root)
 	}
 }

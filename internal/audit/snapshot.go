@@ -19,8 +19,12 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-// maxSnapshotAttemptCount bounds the snapshots that one member may offer for one query.
-const maxSnapshotAttemptCount = 4
+const (
+	// maxSnapshotAttemptCount bounds the snapshots that one member may offer for one query.
+	maxSnapshotAttemptCount = 4
+	// maxSnapshotAge is the number of intervals within which every member has a kept snapshot.
+	maxSnapshotAge = 2
+)
 
 var errNoSnapshot = fmt.Errorf("no usable snapshot: %w", logstore.ErrUnavailable)
 
@@ -45,6 +49,12 @@ func (q snapshotQuery) skip(digestIndex uint64) snapshotQuery {
 	return q
 }
 
+type snapshotSource interface {
+	fmt.Stringer
+	// fetchSnapshot returns an unverified snapshot, and the index of its digest entry.
+	fetchSnapshot(ctx context.Context, query snapshotQuery) (digestIndex uint64, data []byte, err error)
+}
+
 // verifiedSnapshot is an encoded state whose digest is in the log.
 type verifiedSnapshot struct {
 	state.SnapshotHeader
@@ -53,7 +63,7 @@ type verifiedSnapshot struct {
 }
 
 // findSnapshotIn returns errNoSnapshot if source has none for query. It passes over the damaged files of a Source, with a warning.
-func (r *Reader) findSnapshotIn(ctx context.Context, tip *certificate.Header, source logSource, query snapshotQuery) (*verifiedSnapshot, error) {
+func (r *Reader) findSnapshotIn(ctx context.Context, tip *certificate.Header, source snapshotSource, query snapshotQuery) (*verifiedSnapshot, error) {
 	for attemptCount := 0; attemptCount < maxSnapshotAttemptCount || r.config.Source != nil; attemptCount++ {
 		digestIndex, data, err := source.fetchSnapshot(ctx, query)
 		_, isFault := errors.AsType[*Fault](err)
@@ -99,6 +109,9 @@ func (r *Reader) verifySnapshot(ctx context.Context, tip *certificate.Header, mi
 // findSnapshot returns the snapshot of query from the first source that has one for which isGood is true,
 // or else the last one that was offered. Without any, the error is errNoSnapshot.
 func (r *Reader) findSnapshot(ctx context.Context, tip *certificate.Header, query snapshotQuery, isGood func(*verifiedSnapshot) bool) (*verifiedSnapshot, error) {
+	if snapshot := r.findArchivedSnapshot(ctx, tip, query); snapshot != nil && isGood(snapshot) {
+		return snapshot, nil
+	}
 	var mutex sync.Mutex
 	var fallback *verifiedSnapshot
 	hasAnswer := false
@@ -152,7 +165,7 @@ func (r *Reader) findSnapshotBefore(ctx context.Context, tip *certificate.Header
 		return nil, err
 	}
 	snapshot, err := r.findSnapshot(ctx, tip, snapshotQuery{index: logSize, minHeight: start.Height, minIndex: start.LogSize},
-		func(snapshot *verifiedSnapshot) bool { return logSize-snapshot.digestIndex <= 2*interval })
+		func(snapshot *verifiedSnapshot) bool { return logSize-snapshot.digestIndex <= maxSnapshotAge*interval })
 	if !errors.Is(err, errNoSnapshot) {
 		return snapshot, err
 	}

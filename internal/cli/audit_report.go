@@ -30,8 +30,12 @@ the range, and reviewed, decided or used in it. With --json, each is one line.
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			header := []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REVIEWS", "USE", "POLICY", "DETAILS"}
 			flags.filter.BreakGlass = flags.filter.BreakGlass || listsUnacknowledged
+			report := reader.Report
+			if flags.limit == 0 {
+				report = reader.ReportAll
+			}
 			list := func(ctx context.Context, filter audit.Filter, yield func(*audit.ReportRow) bool) (audit.Coverage, error) {
-				return reader.Report(ctx, filter, func(row *audit.ReportRow) bool {
+				return report(ctx, filter, func(row *audit.ReportRow) bool {
 					return listsUnacknowledged && !row.Acknowledgment.IsMissing() || yield(row)
 				})
 			}

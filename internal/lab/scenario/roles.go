@@ -19,7 +19,7 @@ type Role struct {
 	Auditor *auditor.Assignment
 }
 
-// maxSiteShardCount bounds the shards of one site, since each downloads up to 4 million entries before its own.
+// maxSiteShardCount bounds the shards of one site, since each downloads up to 2 million entries before its own.
 const maxSiteShardCount = 4
 
 // AssignRoles returns the role of each machine. The first ones are the members' hosts, in the order of the member IDs.

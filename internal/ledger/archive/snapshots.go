@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"path"
 	"slices"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
@@ -27,6 +30,36 @@ func (a *Archive) listSnapshots(ctx context.Context, firstIndex uint64) iter.Seq
 			}
 		}
 	}
+}
+
+// ReadSnapshot returns, unverified, the first archived snapshot whose digest index is in [firstIndex, endIndex), or with isLast the last.
+// It reads at most maxSize bytes. If there is none, the error is logstore.ErrUnavailable.
+func (a *Archive) ReadSnapshot(ctx context.Context, firstIndex, endIndex uint64, isLast bool, maxSize int64) (digestIndex uint64, data []byte, err error) {
+	var selected *logstore.KeptSnapshot
+	for kept, err := range a.listSnapshots(ctx, firstIndex) {
+		if err != nil {
+			return 0, nil, err
+		}
+		if kept.DigestIndex >= endIndex || selected != nil && !isLast {
+			break
+		}
+		selected = &kept
+	}
+	if selected == nil {
+		return 0, nil, fmt.Errorf("the archive has no snapshot of the indexes [%d, %d): %w", firstIndex, endIndex, logstore.ErrUnavailable)
+	}
+	// The transport bounds the response to any request without a range.
+	var options minio.GetObjectOptions
+	if err := options.SetRange(0, maxSize-1); err != nil {
+		return 0, nil, err
+	}
+	body, _, _, err := a.client.GetObject(ctx, a.bucket, a.prefix+getSnapshotObjectName(*selected), options)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer body.Close()
+	data, err = io.ReadAll(io.LimitReader(body, maxSize))
+	return selected.DigestIndex, data, err
 }
 
 // UploadSnapshots uploads the store's kept snapshots that the archive lacks, so that a copy of the archive can be

@@ -155,7 +155,7 @@ func TestDamagedSnapshotIsNeverReturnedAndCanBeReplaced(t *testing.T) {
 	require.NoError(t, store.PutSnapshot(kept, data))
 	store = f.open(fileSystem)
 	for candidate, expected := range map[KeptSnapshot]bool{
-		{DigestIndex: 257, Time: kept.Time}: false, {DigestIndex: 511, Time: kept.Time}: false,
+		{DigestIndex: 257, Time: kept.Time}: false, {DigestIndex: 383, Time: kept.Time}: false, {DigestIndex: 384, Time: kept.Time}: true,
 		{DigestIndex: 255, Time: kept.Time}: true, {DigestIndex: 301, Time: kept.Time.Add(snapshotIntervalDuration)}: true,
 	} {
 		require.Equal(t, fmt.Sprintf("whether %+v is needed", candidate), store.NeedsSnapshot(candidate), expected)

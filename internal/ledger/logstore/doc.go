@@ -9,10 +9,10 @@
 //	active              the closed frames of the last segment; append-only
 //	segment-start       the start of that segment, for a start-up after damage
 //	segments/*.segment  sealed segments: frames, then an index; immutable
-//	segments/*.index    the index alone, of a segment evicted to an archive
+//	segments/*.index    the index alone, of the archive's copy of an evicted segment
 //	seals/EPOCH         the certified header that sealed an epoch
 //	known-damage        the segments that await repair; a hint, absent if there is none
-//	verified-copies     the versions of the archive's objects that passed VerifyCopy
+//	verified-copies     the versions and digests of the archive's objects that passed VerifyCopy
 //	verification        the progress of VerifyLocal
 //	log-start           the first entry that must be kept, and the Edge of the deleted segments
 //	snapshots/*         encoded states, named DIGEST-INDEX, time and SHA-256; immutable

@@ -74,6 +74,11 @@ func NewResourceQuery(name string) Query {
 	return newQuery(buckets)
 }
 
+// WithResource returns q with the entries about the resource name itself, and those that cite them.
+func (q Query) WithResource(name string) Query {
+	return newQuery(append(slices.Clone(q), hashName(kindResource, name)))
+}
+
 // String returns the form that ParseQuery reads.
 func (q Query) String() string {
 	texts := make([]string, len(q))

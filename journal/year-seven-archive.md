@@ -1,0 +1,27 @@
+# Replacing a member and idling with an archive of seven years
+
+**Problem.** Three costs grew with the age of the log. A new member with a retention wrote each old segment, downloaded it again to evict it, and did that for two segments in a pass of 20 s.
+An idle member listed 63,000 objects every 20 s, and verified every hash and QC of 10 TB each month. A proof of an evicted entry listed the object and searched its index, with a request for each page.
+
+**Decision.**
+
+| Change | Reason |
+|---|---|
+| A backfill verifies an expired object once, and stores only its index. | The checks are those of a restoration and of an eviction together. No frame is written, so nothing waits for the archiver. |
+| Up to four frames are verified beside the reads and writes. | One goroutine that hashes and waits for an fsync every 256 KiB does not reach the rate. The window is bounded in bytes, so a peer's invalid frames are charged for at most 1 MiB more. |
+| A backfill runs at up to 62.5 MB/s, also from the archive. | From peers it had 30 MiB/s. From the archive it had no limit, and could fill the link that carries the votes. |
+| An evicted segment keeps the index of its object, not of its own file. | Members store different QCs, so only that index has the object's offsets. Wrong offsets fall back on the object's index, which now takes two requests. |
+| The scrub compares the SHA-256 of an object that it has verified. | Equal bytes pass the same checks, so nothing is weaker. |
+| `verified-copies` is appended. | It was written whole for each object, which is quadratic in a backfill. |
+| A check lists one page. | See below. |
+
+**One guarantee is weaker.** A single deleted or replaced object was noticed within 20 s, and now within 20 s for each 1,000 segments. That delays a repair of the archive and an alert, and nothing else:
+the archive [counts as no copy](segment-holders.md), and a read finds the loss at once. Losses in bulk are the likely ones. An emptied bucket and a rule by age hit the oldest object, which every check reads,
+and any finding makes that check list everything.
+
+**Not built.**
+
+| Option | Why not |
+|---|---|
+| Only f + 1 members scrub an object. | A member cannot know that the others use its bucket, or any. A third of the full verification would still have taken 0.02 cores, by estimate, and the digest takes less. The traffic stays, and `scrub_days` sets it. |
+| A new member fetches certified indexes, and only the segments that it holds. | It would download 39% of the log in a council of 31. But an index has offsets, which differ between members, so no quorum can certify it in its present form. The member would also call entries available whose objects it has never read. |
