@@ -182,8 +182,8 @@ func TestEveryDamagedFileOfAMirrorIsReportedAndRepaired(t *testing.T) {
 	for index := range stored.Snapshots {
 		expectedRanges[getSnapshotPath("", index)] = Range{FromIndex: index, ToIndex: index + 1}
 	}
-	if len(stored.Snapshots) != 2 {
-		t.Fatalf("the mirror has the snapshots %v, expected 2", stored.Snapshots)
+	if len(stored.Snapshots) != 4 {
+		t.Fatalf("the mirror has the snapshots %v, expected 4", stored.Snapshots)
 	}
 	var warnings warningRecorder
 	reader := newTestReader(t, log, Config{OnWarning: warnings.record})

@@ -141,9 +141,9 @@ type reporter struct {
 	// query, if not nil, selects every entry on which a matching row depends.
 	query searchindex.Query
 	yield func(*ReportRow) bool
-	queue  []*ReportRow
-	rows   map[certificate.RequestKey]*ReportRow
-	ends   operationEnds
+	queue []*ReportRow
+	rows  map[certificate.RequestKey]*ReportRow
+	ends  operationEnds
 	// backlogLimit is the length of queue at which final rows pass the open ones, and new requests are deferred.
 	backlogLimit int
 	// isDeferring means that the requests from resumeIndex on are left to another pass. Earlier ones have had their row.

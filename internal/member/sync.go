@@ -79,11 +79,16 @@ func (m *member) repairLog() {
 	if !m.ledger.HasState() {
 		return // Catch-up is fetching what the state needs, which comes first.
 	}
+	// Only a membership change assigns an evicted segment, and the search for one visits every segment.
+	council := m.ledger.Council()
+	if m.repairClient == nil && council == m.repairedCouncil && len(m.ledger.Store.Gaps()) == 0 {
+		return
+	}
 	if m.repairClient == nil {
 		m.repairClient = m.newRepairClient()
 	}
 	if err := m.repairClient.Repair(m.ctx); len(m.ledger.Store.Gaps())+len(m.ledger.Store.ListEvictedAssigned()) == 0 {
-		m.repairClient = nil
+		m.repairClient, m.repairedCouncil = nil, council
 	} else if err != nil && m.ctx.Err() == nil {
 		m.logger.Warn("cannot restore a part of the log from peers", "error", err)
 	}

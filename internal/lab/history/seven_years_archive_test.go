@@ -28,26 +28,26 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// uploadSegments fills a new archive with the segments of member 0, much faster than a member would.
-func uploadSegments(b *testing.B, directory string) (config archive.Config, segments []logstore.SegmentRange) {
-	config = archive.Config{URL: newArchiveURL(b), RetentionDays: 1}
+// uploadLog fills a new archive with the segments and snapshots of member 0, much faster than a member would.
+func uploadLog(b *testing.B, directory string) archive.Config {
+	config := archive.Config{URL: newArchiveURL(b), RetentionDays: 1}
 	location := require.Value(url.Parse(config.URL))
 	bucket, prefix, _ := strings.Cut(location.Path[1:], "/")
 	s3 := require.Value(minio.New(location.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Region: "us-east-1"}))
 	councilID := require.Value(certificate.LoadCouncil(provision.GetCouncilPath(directory))).ID()
-	segmentsPath := logstore.GetSegmentsPath(getLogPath(directory, 0))
-	segments = require.Value(logstore.ListSegmentFiles(segmentsPath))
 	var uploads errgroup.Group
 	uploads.SetLimit(16)
-	for _, segment := range segments {
-		uploads.Go(func() error {
-			key := path.Join(prefix, councilID.String(), segment.FileName())
-			_, err := s3.FPutObject(b.Context(), bucket, key, filepath.Join(segmentsPath, segment.FileName()), minio.PutObjectOptions{DisableContentSha256: true})
-			return err
-		})
+	for source, destination := range map[string]string{"segments": "", logstore.SnapshotsDirectory: logstore.SnapshotsDirectory} {
+		for _, file := range require.Value(filepath.Glob(filepath.Join(getLogPath(directory, 0), source, "*"))) {
+			uploads.Go(func() error {
+				key := path.Join(prefix, councilID.String(), destination, filepath.Base(file))
+				_, err := s3.FPutObject(b.Context(), bucket, key, file, minio.PutObjectOptions{DisableContentSha256: true})
+				return err
+			})
+		}
 	}
 	require.NoError(b, uploads.Wait())
-	return config, segments
+	return config
 }
 
 // evictUnassigned evicts what member id does not hold, as its archiver would. It compares the segments with those of member 0 in place of the objects.
@@ -79,8 +79,8 @@ func evictUnassigned(b *testing.B, directory string, id certificate.MemberID, la
 func BenchmarkIdleArchive(b *testing.B) {
 	const id, warmupDuration, duration = 3, 45 * time.Second, 60 * time.Second
 	directory, layout := openHistory(b)
-	config, segments := uploadSegments(b, directory)
-	b.ReportMetric(float64(len(segments)), "segments")
+	config := uploadLog(b, directory)
+	b.ReportMetric(float64(len(require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(getLogPath(directory, 0)))))), "segments")
 	b.ReportMetric(float64(evictUnassigned(b, directory, id, layout, config)), "evicted")
 	measureCores := func() float64 {
 		previousTime := readProcessorTime(b)
