@@ -168,7 +168,11 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	case certificate.ReasonPolicyError, certificate.ReasonInvalidChange, certificate.ReasonGovernanceLockout, certificate.ReasonMissingPart,
 		certificate.ReasonNotAdministrator, certificate.ReasonNotReviewer:
 	case certificate.ReasonNoPermit, certificate.ReasonForbidden, certificate.ReasonBreakGlassNotGranted, certificate.ReasonQuotaExhausted:
-		if !entry.Request.IsFleet() { // for a fleet, the text names the denied resource
+		if !entry.Request.IsFleet() && entry.Request.NotBefore == 0 { // the text names the denied resource, or what prevents the delay
+			return nil
+		}
+	case certificate.ReasonPrincipalInactive, certificate.ReasonKeyInactive:
+		if entry.Request.NotBefore == 0 { // the text names an expiry before the use window
 			return nil
 		}
 	default:
