@@ -38,9 +38,10 @@ The manual also understated a compromised portal. It chooses the time in what a 
 | Proposal checks | Two proposals that are harmless apart; an ancestor and its child in one; an attribute in another case; one member down; a new key; clocks that are 3 minutes and an hour off |
 | `--id` | A retry of a revoked approval, on clocks from an hour behind to an hour ahead, always reported the revocation. |
 | Forged citations | Another index, also beyond the log and beyond 32 bits; a longer validity; another kind of entry; a denial and a pending request rewritten as approvals; each as a citation and in a certificate |
-| Single use | Four simultaneous redemptions of each of three kinds of approval, by this release and the fourth, and then every used, revoked and expired one again. The stages were the upgrade, the rotation of all keys, 1.1 million further entries, and two snapshot starts with a third member down. |
+| Single use | Four simultaneous redemptions of each of three kinds of approval, by this release and the fourth, and then every used, revoked and expired one again. The stages were the upgrade, the rotation of all keys, 2.5 million further entries, two snapshot starts with a third member down, the eviction of the approvals' segment, and an emptied archive with one holder down. A full replay then passed. |
 | A further attempt, for one resource and in a fleet | After a success, a missing result, the last failure, a released `exec`, a revocation, an expiry or a suspension; under a second permit with reviewers; six redemptions at once after one failure |
 | A forged result | By the requester, an administrator and another device; for another approval, resource or index; a failure after a success; an old failure for a later attempt, after a snapshot start and a kill of all members |
+| An acknowledgment, of one resource and of a fleet | By the requester, who held every role and two keys; with a grant that had ended or not begun, with a newly enrolled key, and without a role; four at once after a snapshot start; a reviewer's role named `attempts`; 15 roles, read by the fourth release |
 
 No approval was tried in a deleted segment: the shortest retention is three times the longest validity, so it has always expired.
 
