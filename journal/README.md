@@ -35,6 +35,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [cpu-per-block](cpu-per-block.md): Where a member's CPU time goes
 - [cpu-per-request](cpu-per-request.md): Less work for each request in floods and overloads
 - [run-to-completion](run-to-completion.md): Fewer thread wake-ups between socket and vote
+- [cpu-roofline](cpu-roofline.md): The floors of CPU, packets and bytes, compiled predicates, and what is left of the gap
 - [capacity](capacity.md): The highest rate on one machine
 - [redemption-load](redemption-load.md): The lab's load with redemptions, and their roofline and first profile
 - [redemption-citations](redemption-citations.md): Citing an approval by its leaf, the table that the state keeps, and each change's gain

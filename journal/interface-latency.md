@@ -96,3 +96,19 @@ The leader is at `central`, the council has no other load, and traffic inside a 
 A cold `request` takes 22 to 36 ms more than a warm one, which misses the target of 20. About 13 of those are the start of the process, which `bulwark version`
 takes too. `get`, `pending`, `review` and `exec` need f + 1 members, so a new process also pays a TCP and a TLS handshake with the nearest other site:
 52 ms at `west`. The first release's `get` showed no reviews or use, and so could stop at one member.
+
+## Checking a large policy
+
+Every command was timed once more against four members on 4 cores of a shared Xeon, with 4,000 principals, 40,000 resources and 1,000 policies that read their attributes. Each figure is one run, in seconds.
+
+| Command | Before | With a cache, and a search by prefix | Also in parallel |
+|---|---|---|---|
+| `governance put-resource --dry-run` | 30.2 | 2.1 | 1.5 |
+| `policy check`, with files of the principals and half of the resources | 13.6 | 1.4 | 0.8 |
+| `policy check`, without a registry | 1.1 | 0.2 | |
+| `policy check` of 200 policies that each read a serial number of 20,000 resources | | 43 | 18 |
+
+A proposal checks the policy against the registry before and after its changes. That evaluated every policy for every principal, and for every resource with a serial number. It now does so once for the entities that
+a policy cannot tell apart, and `TestCachedFailuresEqualEvaluatedOnes` compares the two. The second of a check without a registry went into building one `strings.Replacer` for each pair of names.
+
+No other command took 2 s. An import of 20,000 resources took 1.2 to 1.8 s and its review 0.3, `resources` 0.7, `principals` 0.2, and a `request`, `get` or `verify` of a fleet of 2,000 at most 0.04. `governance suspend` makes no such check, and took 0.03.

@@ -27,6 +27,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A proposal makes it twice.
+- In an overload of light clients on separate machines, garbage collection took 16% of a member. A [larger headroom](cpu-roofline.md#what-was-not-taken) was not tried there.
 - The cost of a change does not count the grants and keys that a changed principal already has.
 - A member that was down during a deletion and returns under a legal hold keeps its earlier start. It reports the segments that it had evicted, and the others have deleted, as damaged until the hold ends.
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.

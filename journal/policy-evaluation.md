@@ -28,7 +28,7 @@ extra policy reads the whole context. This is also why `certificate.Context` kee
 
 Of the remaining time in `Execute`, about 70% is in `Evaluate`, and a profile shows `NewRecord` and `Authorize` at about
 a fifth each. Going further means our own evaluator of Cedar expressions. Not tried: it would save at most 2 of about
-30 µs, and make replay depend on semantics that only we test.
+30 µs, and make replay depend on semantics that only we test. [Predicates](cpu-roofline.md#predicates-for-plain-conditions) later took the plain cases.
 
 ## Obligations
 

@@ -70,7 +70,7 @@ The last step moves work off the consensus goroutine, and saves none: with `Prev
 
 An earlier sitting alternated `12dbf6b1` with `75150ddd`, on a host that withheld 7 to 74 CPU seconds from a run. The release failed 43 to 556 requests at 1,000 a second. The new program had a p99 of 1.5 to 4.2 s at 4,000, and failed 5 to 11% at 5,000.
 
-Disk and replay meet their targets, and both waits miss theirs. On the WAN the redemptions raise the members' CPU time from about 155 to 238 s, and that of the load from 11 to 44 s, so the 32 cores are nearly used up.
+Disk and replay meet their targets, and both waits miss theirs. On the WAN the redemptions raise the members' CPU time from about 155 to 238 s, and that of the load from 11 to 44 s, so the 32 cores are nearly used up. Part of the requests' p99 was [a fault of the lab](cpu-roofline.md#the-labs-reviewed-requests).
 Snapshots grow by up to 46 MB even without redemptions. No run was long enough to show what that costs. `TestPromises` still embeds certificates.
 
 ## Wrong guesses
