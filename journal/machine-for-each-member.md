@@ -47,3 +47,34 @@ These are single runs of `b1c0ba60`, and of the new path as `experiments/request
 - In `overload-light` each load machine used 3.4 of its 4 cores, against 1.3 with gateways, at only 1.2 submissions a request. So the clients' own CPU time is part of that collapse.
 - In `withhold-slow-colluders-light`, withholding members answered most of the calls that took over 2 s, through all 10 s of the fault. Light clients did not leave them.
 - The 50 bulk catch-ups in `relays-colluders` were all of the ten attackers, whose own flood starves them.
+
+## The large run as a scenario
+
+The lab had no auditors, no long log on separate machines and no way to survive a real power loss. [`incident`](../docs/scenarios.md#the-incident) adds them to `scenario join`.
+
+| Question | Chosen | Other option, and why not |
+|---|---|---|
+| How does a log of 1.3 GB reach 31 machines? | Each generates the same one, in 88 to 172 s on 4 cores. | Copying it would send 40 GB through the tunnels. |
+| Who cuts the network and the power? | The operator, within a stated delay. The report checks that it happened. | The lab's emulation cannot cut off an auditor's process, nor test a real disk. |
+| How does an auditor run? | As the product's own command, in a new process each time | A library call would keep connections and caches that a real auditor lacks. |
+| Where is every call checked? | On a member's machine, against the log that it kept. Generated entries are only hashed. | The histories have 190 MB and the log 1.5 GB, so neither is worth copying away. |
+
+### 51 machines
+
+This was one run of the new path at `b3e25f2f`, with members of 4 cores, ten load machines and ten auditors. **Its waits are not valid, because I undersized five load machines.**
+Each had 2 cores for 100 requesters and 100 devices. Within 6 s of the step to 2,000 requests a second their median wait was over 4 s, while the five machines with 4 cores stayed at 70 to 140 ms.
+A device made 14.5 calls for each redemption. From then on a fifth of the calls failed, the members accepted 500 to 1,200 connections a second, and each member ended with 1,890 connections from the 2,000 clients.
+
+| Finding | Result |
+|---|---|
+| The six members of a site lose their power | They voted 2.0 to 3.2 s after their start. |
+| A member is 6.5 million entries behind | It voted after 10.6 s, and had the whole log after 87 s. |
+| Auditors | None of 1,375 commands failed on the side with a quorum. The slowest shard took 208 s, and the slowest mirror 134 s. |
+| Ten members equivocate | Eight were convicted. No member held evidence of the other two, which were in repeated bulk catch-ups. |
+| View changes | One replaced a correct leader, after the load had ended. |
+
+The run found three faults of the lab:
+
+- A resumed machine profiled for the whole duration again, so its members outlived the others and were reported as unhealthy.
+- Members that start from a generated log have a restart fence, so the first leader hands over at once. The partition of `central` therefore missed the leader, and the schedule now cuts off `north`.
+- An overloaded load machine got a certificate while the members were stopping, which the report took for a lost entry. It now also says that such a run is invalid.
