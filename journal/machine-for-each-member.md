@@ -70,11 +70,14 @@ A device made 14.5 calls for each redemption. From then on a fifth of the calls 
 | The six members of a site lose their power | They voted 2.0 to 3.2 s after their start. |
 | A member is 6.5 million entries behind | It voted after 10.6 s, and had the whole log after 87 s. |
 | Auditors | None of 1,375 commands failed on the side with a quorum. The slowest shard took 208 s, and the slowest mirror 134 s. |
-| Ten members equivocate | Eight were convicted. No member held evidence of the other two, which were in repeated bulk catch-ups. |
+| Ten members equivocate | Eight were convicted. No member held evidence of the other two; see below. |
 | View changes | One replaced a correct leader, after the load had ended. |
 
-The run found three faults of the lab:
+The run found four faults of the lab:
 
 - A resumed machine profiled for the whole duration again, so its members outlived the others and were reported as unhealthy.
 - Members that start from a generated log have a restart fence, so the first leader hands over at once. The partition of `central` therefore missed the leader, and the schedule now cuts off `north`.
 - An overloaded load machine got a certificate while the members were stopping, which the report took for a lost entry. It now also says that such a run is invalid.
+- The ten members equivocated while they flooded, and [the guarantee of evidence](../docs/protocol.md#evidence) leaves out the statements of a peer that is being ignored or has 512 unsettled ones waiting.
+  The scenario's test missed a conviction in 5 of 20 runs with the earlier design, and in 2 of 12 with a pause of 1.2 s after the flood. On an idle council of four, that pause gave no conviction in 1 of 10 runs.
+  The kind of flood depends on the second of the clock, so I suspect the votes for future heights, but did not isolate them. `incident` now has no equivocation, and `ten-members-equivocate` checks it without a flood.
