@@ -27,6 +27,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- After a member had flooded for one second, two of its three peers ignored it for an invalid signature once a second, until the run ended 12 s later. Its equivocation in that time was never convicted. Held statements are probably verified, and penalized, one by one. It was [seen once](machine-for-each-member.md#51-machines), with the earlier request path.
 - The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A proposal makes it twice.
 - In an overload of light clients on separate machines, garbage collection took 16% of a member. A [larger headroom](cpu-roofline.md#what-was-not-taken) was not tried there.
 - The cost of a change does not count the grants and keys that a changed principal already has.
