@@ -5,6 +5,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could give a wrong answer
 
+- Members check only the roles of an acknowledgment. A colleague whom a forbid on `approval.review` excludes can get the digest from the requester and sign one with the Go client, and nobody else can then. This is from reading.
 - While the log is ahead of the clocks, a later use window and a period start early by that lead, and no device compares the start with its own clock. This is from reading.
 - `Submit` of a review, or of a proposal with its own ID, goes on without `CheckProposal` if members refuse the key for that check, and succeeds if the key becomes active within 2 s. `Review` and a new proposal do not.
 
@@ -26,9 +27,13 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- After a member had flooded for one second, two of its three peers ignored it for an invalid signature once a second, until the run ended 12 s later. Its equivocation in that time was never convicted. Held statements are probably verified, and penalized, one by one. It was [seen once](machine-for-each-member.md#51-machines), with the earlier request path.
+- The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A proposal makes it twice.
+- In an overload of light clients on separate machines, garbage collection took 16% of a member. A [larger headroom](cpu-roofline.md#what-was-not-taken) was not tried there.
 - The cost of a change does not count the grants and keys that a changed principal already has.
-- `findStart` in `internal/audit` does not check a member's claimed start again after a transient failure. With `--member`, the audit would then wait for deleted entries until its timeout.
-- The scan for approvers does not stop at a deleted segment, and a segment that no quorum can read stops the search index of every later one.
+- A member that was down during a deletion and returns under a legal hold keeps its earlier start. It reports the segments that it had evicted, and the others have deleted, as damaged until the hold ends.
+- A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
+- `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
 - A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
 - `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.

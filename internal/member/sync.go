@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -29,17 +30,33 @@ func (m *member) openLedger() (err error) {
 }
 
 func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
-	return statesync.NewClient(statesync.Config{
+	return statesync.NewClient(m.newSyncConfig(bytesPerSecond))
+}
+
+func (m *member) newRepairClient() *statesync.Client {
+	config := m.newSyncConfig(statesync.ComputeBackfillRate(m.ledger.Store.CountMissingEntries()))
+	throttle := newThrottle(statesync.MaxBackfillRate)
+	config.ArchiveThrottle = throttle
+	if m.archiver != nil {
+		config.BackfillEvicted = func(ctx context.Context, gap logstore.Gap) (bool, error) {
+			return m.archiver.BackfillEvicted(ctx, gap, throttle)
+		}
+	}
+	return statesync.NewClient(config)
+}
+
+func (m *member) newSyncConfig(bytesPerSecond int) statesync.Config {
+	return statesync.Config{
 		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, SelectRepairable: m.selectRepairable, ConfirmTransitions: m.confirmTransitions,
 		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream,
-	})
+	}
 }
 
 // startSync starts to serve the log to peers, and to keep it durable and whole.
 func (m *member) startSync() {
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
-	server.IsCurrent = func() bool { return m.confirmation.isCurrent(m.readClock(), m.ledger.Store.Tip().Header.Time) }
+	server.IsCurrent = m.isCurrent
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {
 			stream = m.options.WrapStream(stream)
@@ -51,17 +68,27 @@ func (m *member) startSync() {
 	m.runPeriodically(repairInterval, func() error { m.repairLog(); return nil })
 }
 
+// isCurrent reports whether the member's log ends at a recent block of the latest membership.
+func (m *member) isCurrent() bool {
+	return m.confirmation.isCurrent(m.readClock(), m.ledger.Store.Tip().Header.Time)
+}
+
 // repairLog fills the gaps in the log from peers. A member votes without old
 // history, so a failure only waits for the next attempt.
 func (m *member) repairLog() {
 	if !m.ledger.HasState() {
 		return // Catch-up is fetching what the state needs, which comes first.
 	}
+	// Only a membership change assigns an evicted segment, and the search for one visits every segment.
+	council := m.ledger.Council()
+	if m.repairClient == nil && council == m.repairedCouncil && len(m.ledger.Store.Gaps()) == 0 {
+		return
+	}
 	if m.repairClient == nil {
-		m.repairClient = m.newSyncClient(statesync.ComputeBackfillRate(m.ledger.Store.CountMissingEntries()))
+		m.repairClient = m.newRepairClient()
 	}
 	if err := m.repairClient.Repair(m.ctx); len(m.ledger.Store.Gaps())+len(m.ledger.Store.ListEvictedAssigned()) == 0 {
-		m.repairClient = nil
+		m.repairClient, m.repairedCouncil = nil, council
 	} else if err != nil && m.ctx.Err() == nil {
 		m.logger.Warn("cannot restore a part of the log from peers", "error", err)
 	}
