@@ -89,6 +89,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [client-stability](client-stability.md): Probes and the retry budget, so that a client does not amplify a stall or an overload
 - [client-retries](client-retries.md): Draining refused calls, copies that do not help, a frozen leader's site, and withholding beside a Byzantine leader
 - [request-path](request-path.md): Batches, manifests and cuts, the options for each, and what keeps that design out of the product
+- [attacks-on-the-request-path](attacks-on-the-request-path.md): What the search found in batches, manifests and cuts, and both designs in the simulator
 - [load-reports](load-reports.md): Routing by what members report: better in simulation, worse on one saturated machine, and not in the product
 - [client-routing](client-routing.md): Choosing a member, and hedging
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council

@@ -50,7 +50,7 @@ var (
 // frozenSiteScenario pauses the leader's site for good.
 const frozenSiteScenario = "leader-site-frozen"
 
-// batteryStrategies follow the scenarios of the same names on real machines. journal/request-path.md has the results.
+// batteryStrategies follow the scenarios of the same names on real machines. journal/attacks-on-the-request-path.md has results.
 var batteryStrategies = map[string]*Strategy{
 	"steady":                  makeBatteryStrategy(2000),
 	"steps":                   makeBatteryStrategy(4500, setPeakRates(15_000, 18_000, 22_000)),
