@@ -72,7 +72,7 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"principal-above-its-share": waitUnderOneLeader,
+		"withheld-call-after-a-stall": waitUnderOneLeader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
