@@ -43,3 +43,16 @@ Reading the count from the policy in force at the failure was rejected: a replay
 | A wrong result | A logged denial | A refusal would depend on a row that can end between admission and the block. |
 
 `proxy` used to log a redemption after a dry run that was denied as `already_redeemed`, since that denial was permanent. With attempts it is not, and that redemption could have used an attempt without a call. It is now skipped for such approvals.
+
+## Cost
+
+A result takes about 200 bytes on disk, against 300 for a redemption; [the capacity plan](../docs/storage.md#capacity-plan-for-seven-years) has the method.
+These are two runs each of `go test ./internal/state -run '^$' -bench 'Redemptions|Results' -benchtime 1x`, in µs for a request with what follows it, without signatures, on a shared machine.
+
+| Log | `ApplyBlock`, 2 requests a block | The same, 20 a block | `Execute`, 20 a block |
+|---|---|---|---|
+| Redemptions without results | 6.4, 4.5 | 4.2, 4.0 | 7.4, 6.4 |
+| With results, which a replay parses | 16.4, 18.8 | 14.9, 14.3 | |
+| With results, which a replay reads without parsing | 9.7, 8.6 | 6.4, 6.4 | 10.8, 11.0 |
+
+The open attempts are one tree, without the buffer that the uses have. Small blocks copy a path of it, which is the likely cause of their higher figure; a buffer was not tried.

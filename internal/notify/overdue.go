@@ -2,7 +2,6 @@ package notify
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -68,7 +67,7 @@ func (n *Notifier) advanceOverdue(ctx context.Context, position *cursor) error {
 		watch.results = nil
 		if listed.err == nil {
 			position.queueOverdue(listed.uses)
-		} else if !errors.Is(listed.err, errors.ErrUnsupported) { // the reads of events report a refused key
+		} else { // the reads of events report a refused key
 			n.Logger.Warn("cannot list the unacknowledged uses of break-glass; retrying", "error", listed.err, "delay", listingInterval)
 			watch.dueAt = now.Add(listingInterval)
 		}

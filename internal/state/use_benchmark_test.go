@@ -12,19 +12,29 @@ import (
 )
 
 // buildRedemptionBlocks returns blocks under the example policy, of which each has pairCount requests, and
-// as many redemptions of approvals that are up to 20,000 requests older.
-func buildRedemptionBlocks(h *harness, blockCount, pairCount int) (blocks []*certificate.Block) {
+// as many redemptions of approvals that are up to 20,000 requests older. With hasResults, each has its result about 2,000 redemptions later.
+func buildRedemptionBlocks(h *harness, blockCount, pairCount int, hasResults bool) (blocks []*certificate.Block) {
 	random := rand.New(rand.NewPCG(1, 2))
 	requester, device := deriveSigner("ann"), deriveSigner("device")
 	var unused []*certificate.Certificate
+	var running []certificate.Request
 	for range blockCount {
 		var inputs []*Input
 		for range pairCount {
 			inputs = append(inputs, h.signWith(requester, "ann", newAction("floodgate.open", fmt.Sprintf("floodgate/north/%04d", random.IntN(1000)))))
 			if len(unused) > 20000 {
 				offset := random.IntN(len(unused))
-				inputs = append(inputs, h.signWith(device, "device", *require.Value(certificate.NewCitingUseRequest(certificate.RequestRedeem, unused[offset], ""))))
+				redemption := require.Value(certificate.NewCitingUseRequest(certificate.RequestRedeem, unused[offset], ""))
+				if hasResults {
+					redemption.Justification = certificate.ResultAnnouncement
+				}
+				inputs = append(inputs, h.signWith(device, "device", *redemption))
 				unused[offset], unused = unused[len(unused)-1], unused[:len(unused)-1]
+			}
+			if len(running) > 2000 {
+				offset := random.IntN(len(running))
+				inputs = append(inputs, h.signWith(device, "device", running[offset]))
+				running[offset], running = running[len(running)-1], running[:len(running)-1]
 			}
 		}
 		for _, input := range inputs {
@@ -39,6 +49,10 @@ func buildRedemptionBlocks(h *harness, blockCount, pairCount int) (blocks []*cer
 		for offset, entry := range entries {
 			if _, isApproval := certificate.PeekApproval(entry); isApproval {
 				unused = append(unused, &certificate.Certificate{Index: block.FirstIndex() + uint64(offset), Entry: entry})
+			} else if parsed := require.Value(certificate.ParseEntry(entry)); parsed.AwaitsResult() {
+				approved := require.Value(certificate.ParseEntry(require.Value(parsed.Request.ReadCitation()).Entry)).Request
+				report := certificate.ResultReport{RedemptionIndex: block.FirstIndex() + uint64(offset), HasSucceeded: true}
+				running = append(running, *require.Value(certificate.NewResultRequest(approved, "", report)))
 			}
 		}
 	}
@@ -46,11 +60,16 @@ func buildRedemptionBlocks(h *harness, blockCount, pairCount int) (blocks []*cer
 }
 
 // BenchmarkRedemptions times the steps of a log in which nearly every approval is redeemed, without any signature.
-func BenchmarkRedemptions(b *testing.B) {
+func BenchmarkRedemptions(b *testing.B) { measureRedemptions(b, false) }
+
+// BenchmarkResults adds the result of each redemption to each pair of BenchmarkRedemptions.
+func BenchmarkResults(b *testing.B) { measureRedemptions(b, true) }
+
+func measureRedemptions(b *testing.B, hasResults bool) {
 	const requestCount = 200000
 	for _, pairCount := range []int{2, 20} {
 		h := newHarness(b)
-		blocks := buildRedemptionBlocks(h, requestCount/pairCount, pairCount)
+		blocks := buildRedemptionBlocks(h, requestCount/pairCount, pairCount, hasResults)
 		options := Options{Verify: func(checks []certificate.SignatureCheck) []bool { return slices.Repeat([]bool{true}, len(checks)) }}
 		measure := func(name string, step func(*Machine, *certificate.Block) time.Duration) {
 			b.Run(fmt.Sprintf("pairs=%d/%s", pairCount, name), func(b *testing.B) {
