@@ -1,7 +1,7 @@
 # Proving the approvers of approvals from before rules version 4
 
 **Problem.** The state lacked two facts that the log holds: the reviewers of a fleet from version 2, and every surplus approver before version 4.
-Version 4 [guessed the former](bug-unreviewed-fleet-blocked-after-upgrade.md) and [ignored the latter](bug-unlisted-reviewer-suspension-ignored.md). Three expected failures showed two wrong acceptances and one wrong denial.
+Version 4 [guessed the former](bugs/decisions/unreviewed-fleet-blocked-after-upgrade.md) and [ignored the latter](bugs/decisions/unlisted-reviewer-suspension-ignored.md). Three expected failures showed two wrong acceptances and one wrong denial.
 A voter cannot read its own log for them, because one that started from a snapshot may lack those entries.
 
 **Decision.** In version 5 a member submits the certificate of such an entry as an input of its own, and the state keeps the approvers until the approval expires.

@@ -21,7 +21,7 @@ Three of these have one shape. Up to f honest members cannot go on, and the othe
 | Each of ten members sent forged inline inputs whenever its penalty ended, and every member verified 64 of each. | A p99 of 159 ms, against 72 without them | The leader closes the inline path to a forger, and a group's first chunk has 8 signatures. The p99 is 83 ms. Each change was not measured alone. |
 
 Asking for the commit QC of an excess cut at once, with a timeout that is shorter by d, did not shorten any wait of the search's findings, and was dropped.
-[One bound is still exceeded](bug-nearly-late-leader-stays.md) that the earlier design met.
+[One bound is still exceeded](bugs/consensus/nearly-late-leader-stays.md) that the earlier design met.
 
 ## Both designs in the simulator
 

@@ -46,7 +46,7 @@ By another model that wrote none of these changes, against `263f522` or the test
 
 | Test | Verdict |
 |---|---|
-| enforce `TestRetiredKeysCertifyNothing` | Weaker, and restored. A valid redemption preceded `checkPinIsLatest`, which hid [a regression](bug-invalid-approval-leaves-pin.md). |
+| enforce `TestRetiredKeysCertifyNothing` | Weaker, and restored. A valid redemption preceded `checkPinIsLatest`, which hid [a regression](bugs/enforcement/invalid-approval-leaves-pin.md). |
 | enforcement `TestPasswordReachesNoArgumentOrOutput` | The same assertions, but the script now also writes to syslog. The test searches that too. |
 | statesync `TestBackfillTrustsNoRetiredKeysBelowALostSegment` | Required: f + 1 peers now suffice, so only f serve the segments. A second test has exactly f + 1, so the limit is checked from both sides. |
 | case `runbooks/archive_outage_blocks_backfill` | Required: `/readyz` now counts evicted entries during an outage. The count must equal theirs exactly, so a missing backfill still fails. The control is unchanged. |
@@ -55,7 +55,7 @@ By another model that wrote none of these changes, against `263f522` or the test
 | console `clickElement` | Stricter than the key press: it fails for a covered element. It aims again only if the element moved before the press, and the page then gets no click. |
 | enforcement `testdata/host.sh` | Stricter: a later sudoers file tries to extend the timestamp. |
 | approvals `TestApprovalsExpireAfterAStartWithAllClocksAhead` | As strict: its set-up moved to a helper, which still checks the members' errors. |
-| enforcement `TestExecLeavesApprovalUnusedForCommandOpenForWriting` | New. Its skip asks the kernel and not the product, so it hides no regression, and it ran on Linux 7.3. On a kernel that skips it, `exec` has [this limit](bug-exec-unstartable-forms.md). |
+| enforcement `TestExecLeavesApprovalUnusedForCommandOpenForWriting` | New. Its skip asks the kernel and not the product, so it hides no regression, and it ran on Linux 7.3. On a kernel that skips it, `exec` has [this limit](bugs/enforcement/exec-unstartable-forms.md). |
 | state `TestRequestCompletedDuringAFreezeIsDecidedAfterIt` | Stricter: no longer an expected failure. It requires the decision within one recheck, and also after a freeze that expires. |
 | state `TestRecheckDeniesNoRequestThatALeaseOrAQuotaBlocks` | Required: the request is now approved without another review. It also requires no decision in a recheck during the block. Other tests cover a repeated review. |
 | case `governance/pending_lacks_blocking_reason` | As strict: only the order of two checks changed, and with the trigger both proposals are denied. |
@@ -68,12 +68,12 @@ By a third model that wrote none of these changes, against `4013a85`.
 | Test | Verdict |
 |---|---|
 | mempool `TestRequestBehindASlowChangeSetCheckIsNotLate` | Stricter: exact waits replace an expected failure, and it fails without the pause. It calls the pool's hooks itself, and the simulator's tests of change sets passed if the replica never ended a check. The new `TestCensoringLeaderIsReplacedAfterAChangeSetCheck` fails then. |
-| enforcement `TestExecCommandGetsEachSignalOnce` | Weaker only at the command's start, where [a signal can arrive twice](bug-exec-signal-test-races-start.md). It still fails if `exec` forwards a Ctrl-C. |
-| membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, cli `TestMembershipChangesUnderLoad` | Required: the last change of each [is now refused](bug-returning-member-leaves-quorum-halted.md) without `--force`. That flag also skips the quorum check, which their earlier changes and `TestAddAndRemoveMembersUnderLoad` still pass. The workload and assertions are the same. |
+| enforcement `TestExecCommandGetsEachSignalOnce` | Weaker only at the command's start, where [a signal can arrive twice](bugs/tests/exec-signal-test-races-start.md). It still fails if `exec` forwards a Ctrl-C. |
+| membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, cli `TestMembershipChangesUnderLoad` | Required: the last change of each [is now refused](bugs/membership/returning-member-leaves-quorum-halted.md) without `--force`. That flag also skips the quorum check, which their earlier changes and `TestAddAndRemoveMembersUnderLoad` still pass. The workload and assertions are the same. |
 | case `record/returning_member_leaves_quorum_halted` | Required: it follows the refusal's advice. The change must then succeed, and the outage is the same. |
-| clock `TestWallClockStepIsFollowedOnlyWhenConfirmed` | Required: a block that was an hour old confirmed a step back, which was [the bug](bug-delayed-member-confirms-retired-keys.md). Both results are exact, and `TestPeersConfirmAStepOnlyUpToAnHonestClock` has that step. |
-| cli `TestImportOf4000EngineersIsAtomic` | The same assertions. The denial's cause may take 2 min instead of 3 s, a limit that was [the bug](bug-denial-cause-dropped.md). |
-| console's browser tests | The same assertions, and still 1 min for each wait for the page. Only the limits on a whole test are gone, which [included the build](bug-browser-tests-share-deadlines.md). The loop of `pressMouse` has its own. |
+| clock `TestWallClockStepIsFollowedOnlyWhenConfirmed` | Required: a block that was an hour old confirmed a step back, which was [the bug](bugs/membership/delayed-member-confirms-retired-keys.md). Both results are exact, and `TestPeersConfirmAStepOnlyUpToAnHonestClock` has that step. |
+| cli `TestImportOf4000EngineersIsAtomic` | The same assertions. The denial's cause may take 2 min instead of 3 s, a limit that was [the bug](bugs/decisions/denial-cause-dropped.md). |
+| console's browser tests | The same assertions, and still 1 min for each wait for the page. Only the limits on a whole test are gone, which [included the build](bugs/tests/browser-tests-share-deadlines.md). The loop of `pressMouse` has its own. |
 | client `TestRetriesYieldToNewCallsWithoutStarving` | Stricter: no longer an expected failure, with the same load and limits. It fails with a constant growth factor. |
 | client `TestFalselyShedCallsMeetBoundBesideSlowLeader` | Stricter: the old load must meet the bound, as must three more. It fails if shed calls get no copies. It is now out of `-short`, and so of the race detector, like the other tests of `runClientGroups`. |
 | client `TestShedBacklogDrainsAtCouncilCapacity`, `TestShedBacklogDrainsOldestFirst`, `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` | New, and out of `-short`. CI runs them without the race detector. |
@@ -88,12 +88,12 @@ By a model that wrote none of these changes, against `3b080ef`.
 
 | Test | Verdict |
 |---|---|
-| audit `TestFailedRepairOfLastSegmentKeepsActiveFile` | Required: its repair must fail, and [now succeeds](bug-mirror-never-reuses-kept-frames.md) unless both copies lack a frame. The assertions are the same. |
+| audit `TestFailedRepairOfLastSegmentKeepsActiveFile` | Required: its repair must fail, and [now succeeds](bugs/audit/mirror-never-reuses-kept-frames.md) unless both copies lack a frame. The assertions are the same. |
 | crash `TestCrashPoints` | The same trials and deadlines. Under the race detector, fewer run at once on a machine with under 24 cores. |
-| case `commands/expect_file_forms` | Required: it expects [the refusal](bug-digest-case-evades-policy.md) of a digest in upper case, and an unused approval. |
+| case `commands/expect_file_forms` | Required: it expects [the refusal](bugs/decisions/digest-case-evades-policy.md) of a digest in upper case, and an unused approval. |
 | case `commands/report_memory` | Stricter: it writes the cursor's secret, and requires the delivery that it only printed. |
 | case `trust/refused_request_is_approved` | The same assertions. It delays the first submission at any member, and not only at member 0. |
-| sim `TestPlantedBugs/no_wait_for_recovery_replies` | By another model: the same edit must give the same violation, now [in a scenario](bug-seeds-miss-planted-recovery-bug.md). It no longer shows that random seeds find this bug. |
+| sim `TestPlantedBugs/no_wait_for_recovery_replies` | By another model: the same edit must give the same violation, now [in a scenario](bugs/tests/seeds-miss-planted-recovery-bug.md). It no longer shows that random seeds find this bug. |
 
 ## Fifth review
 
@@ -256,7 +256,7 @@ A model that did not write the port read each test of the simulator, the pacemak
 | pacemaker `TestCostlyBlocksExtendTheCommitTimeoutWithinALimit`, `TestBusyHostsAreOwedLess`, and the cause `silent on slow machines` | Timeouts on slow machines | Restored as two causes and `TestBusyHostsRaiseTheTimeoutButNotItsUsualValue` |
 | pacemaker's five tests of a shared or a new leader's extension, and its two of the service rate | Allowances for a leader that executes | Gone: the leader's duty does not depend on the load. Sim `TestTenCensoringLeadersAreReplacedInTime` checks the sum. |
 | pacemaker `TestSealRestartsNoTimer`, `TestLeaderKeepsItsTenureAtAMemberThatLeftAlone` | Seals give a leader no time | A seal now ends the timers, and is refused in a view's first 2T. The attack `seals void the manifests` checks the bound. |
-| pacemaker's three tests of overdue time | A leader that is always nearly late is replaced | **Gone, and the behaviour too.** [An open bug](bug-nearly-late-leader-stays.md) has what that costs. |
+| pacemaker's three tests of overdue time | A leader that is always nearly late is replaced | **Gone, and the behaviour too.** [An open bug](bugs/consensus/nearly-late-leader-stays.md) has what that costs. |
 | The disabled rules for obsolete inputs and for the consensus goroutine | That their tests can fail | Restored. That for the chain in flight had no rule left to disable. |
 
 A liveness run excuses the handover that a fence and withheld votes force. It required that nothing was committed since the fence began, which a vote from before the restart could falsify. It now requires a fence and 200 ms without a commit.

@@ -110,7 +110,7 @@ at worst. `1e81fd8` had 280 ms. The battery has not run with this change.
 
 ## A frozen member soon after an overload
 
-This was fixed later, with pings: see [the bug](bug-call-stays-at-frozen-member-after-overload.md).
+This was fixed later, with pings: see [the bug](bugs/consensus/call-stays-at-frozen-member-after-overload.md).
 
 `TestEmptyBudgetLeavesNoCallWithFrozenMember/20_clients` fails 27 of 80 runs with `-cpu 2`, where `1e81fd8` failed none. In the run that was read, a call waited 1.02 s, against a limit of 250 ms.
 It passed 13 of 13 runs at `8561940`, and 12 of 13 at `1859203`. None of these alone ends the failures: no limit on waste, no reserve for the probe, no `peakSilence`, no lag score,

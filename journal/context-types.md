@@ -1,7 +1,7 @@
 # Context values of another type
 
 **Problem.** Cedar's `==` is false between types, and the requester chooses the types. So the string `"07"` passed a `forbid` on `context.slot == 7`, and a
-shell command then read it as 7. An [earlier fix](bug-exec-erases-parameter-type.md) covered only `exec`, and only the spelling `"7"`.
+shell command then read it as 7. An [earlier fix](bugs/enforcement/exec-erases-parameter-type.md) covered only `exec`, and only the spelling `"7"`.
 
 ## Options
 

@@ -22,7 +22,7 @@ now learn the change by discovery and hand it to their replica. That takes 5 to 
 The change is published in memory at the commit, and stored by the next sync. Publishing it only after the sync would let a
 member serve certificates of the new membership without the transition that verifies them.
 
-A limit that was [later removed](bug-wal-lacks-unvoted-blocks.md): a member's WAL lacks the blocks that it committed without voting. Recovery needs one member without such a hole
+A limit that was [later removed](bugs/storage/wal-lacks-unvoted-blocks.md): a member's WAL lacks the blocks that it committed without voting. Recovery needs one member without such a hole
 since its last log sync, 500 ms at most. I found this when a test deleted the whole log and a member that had started late could
 show nothing. `member inspect` reports such a hole as `missing_height`.
 

@@ -9,7 +9,7 @@ QCs 10%, and reading `council.json` 6%. A gateway on a fast network made ten cal
 
 ## What the check protects
 
-The keys of a retired membership may leak, and one faulty member can then [certify anything](bug-retired-keys-redeem-twice.md) for a device that has missed the change. Only an honest member's word refutes that.
+The keys of a retired membership may leak, and one faulty member can then [certify anything](bugs/membership/retired-keys-redeem-twice.md) for a device that has missed the change. Only an honest member's word refutes that.
 So the device needs answers from f + 1 *addresses*, to queries that it sent after the redemption began.
 
 | Option | Verdict |

@@ -1,7 +1,7 @@
 # Making a refusal final
 
 **Problem.** A member can refuse a request, keep its bytes, and submit them once the cause has ended. The user has seen exit code 1, and
-the log gets an approval. `TestFaultyMemberCannotOrderRefusedRequest` showed it for an unregistered key. An [earlier fix](bug-refused-request-is-approved.md) covered only honest members.
+the log gets an approval. `TestFaultyMemberCannotOrderRefusedRequest` showed it for an unregistered key. An [earlier fix](bugs/decisions/refused-request-is-approved.md) covered only honest members.
 
 ## Every cause
 

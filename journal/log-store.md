@@ -122,7 +122,7 @@ every peer shares the damaged archive, each attempt would download half a segmen
 ## Not done
 
 - An object whose index footer is damaged is lost if every member has evicted it, although its frames are intact.
-- Damage in the active segment at start-up discarded the intact frames after it, until [a later fix](bug-transient-read-error-truncates-log.md).
+- Damage in the active segment at start-up discarded the intact frames after it, until [a later fix](bugs/storage/transient-read-error-truncates-log.md).
 - A lookup of a request that is still pending reads the key index of every segment since, up to the 7-day review limit.
 
 ## At 100 million entries

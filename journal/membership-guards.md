@@ -31,7 +31,7 @@ so that a script which passes it for one machine does not clear another. `TestSc
 
 ## Only the commands limited the machines that leave
 
-`--force` and the Go client could [leave the last blocks with removed members](bug-shrink-loses-last-blocks.md). Rules version 5 denies such a change, and the commands refuse it
+`--force` and the Go client could [leave the last blocks with removed members](bugs/membership/shrink-loses-last-blocks.md). Rules version 5 denies such a change, and the commands refuse it
 before `--force` is read. They also keep their stricter count, in which a machine that is replaced at its address leaves. The limit is never below 0, or the rule would refuse a
 large addition for the wrong reason. Tests: `TestRules5LimitsTheMembersThatLeaveAtOnce` and `TestForceDoesNotOverrideTheLimitOnLeavingMachines`. The catch-up tests now shrink 13 members to 4 in two changes,
 and the script `shrink_loses_last_blocks`, which forced that in one, is deleted.

@@ -1,7 +1,7 @@
 # The age of a pin, and audits without a confirmation
 
-**Problem.** Only devices limited the age of `council.json`. For every other client, [a quorum of retired keys](bug-retired-keys-redeem-twice.md) could pass for the council for ever.
-An [audit](bug-audit-under-unconfirmed-membership.md) did not even need f + 1 addresses: it warned and exited 0.
+**Problem.** Only devices limited the age of `council.json`. For every other client, [a quorum of retired keys](bugs/membership/retired-keys-redeem-twice.md) could pass for the council for ever.
+An [audit](bugs/audit/audit-under-unconfirmed-membership.md) did not even need f + 1 addresses: it warned and exited 0.
 
 **Decision.** Every command and the Go client refuse a pin that is older than 30 days, and an audit exits 4 without a confirmation. Both need outside knowledge to go on,
 and one flag supplies it: `--membership HASH` names the latest membership. No retired key can forge a QC of that membership, so the flag is as good as a current file, and fits on paper.

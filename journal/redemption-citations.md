@@ -24,7 +24,7 @@ The row would then no longer be a leaf of the log's tree, which an auditor can c
 | Where the citation goes | In the `certificate` field of a request of version 1, with another magic | Released programs treat that field as opaque, so their `get` and `search` still parse the log. The digest omits it, so a retry may switch forms. |
 | Which row a full table drops | The oldest: a row lasts 2^20 entries | Dropping the first to expire lets a flood of 30-day approvals displace all others for a month. Dropping the last to expire sends every honest use to the slow path during a flood of short ones. |
 | An approval without a row | A proof entry, as for a retired membership | That path and its tests existed. It covers long use windows, the upgrade, expired approvals and floods alike. |
-| A forged citation | Refused | A logged denial would spare a lagging member its wait. But auditors read a use's subject from the entry that it repeats, and a fleet's uses have already [misstated one](bug-refused-fleet-use-misstates-target.md). |
+| A forged citation | Refused | A logged denial would spare a lagging member its wait. But auditors read a use's subject from the entry that it repeats, and a fleet's uses have already [misstated one](bugs/decisions/refused-fleet-use-misstates-target.md). |
 | When a row expires | At the end of a block | With the new block's own time, a leader would skip a use that a follower with the same committed state is timing it on. |
 | How a client learns the rules version | It tries a citation, and after a refusal the certificate with the same ID | No answer that a submission waits for has the version, and one member could lie about it. An older council costs one refusal and one signature a minute. |
 

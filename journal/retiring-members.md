@@ -2,7 +2,7 @@
 
 **Problem.** The membership commands asked the members whether their logs were whole, and the operator then disposed of the removed disk. A member calls its log whole
 until a read finds damage, which takes up to 14 days on its disk and 30 in an archive. The last intact copy of a segment could leave in that time, as
-[an expected failure](bug-removal-trusts-unverified-object.md) showed. The download from removed members also ended at the next membership change, even a key rotation.
+[an expected failure](bugs/membership/removal-trusts-unverified-object.md) showed. The download from removed members also ended at the next membership change, even a key rotation.
 
 | Option | Result |
 |---|---|

@@ -2,8 +2,8 @@
 
 ## A log that was ahead of the clocks
 
-**Problem.** Once the clock reaches the last block of such a log, that block looks new. A [restarted member](bug-new-monitor-misses-halt.md) then reported a halt of a few seconds,
-and a [stale mirror](bug-new-mirror-hides-staleness.md) passed as current. Nobody can measure the time for which a member was stopped, so the right answer is "unknown".
+**Problem.** Once the clock reaches the last block of such a log, that block looks new. A [restarted member](bugs/audit/new-monitor-misses-halt.md) then reported a halt of a few seconds,
+and a [stale mirror](bugs/audit/new-mirror-hides-staleness.md) passed as current. Nobody can measure the time for which a member was stopped, so the right answer is "unknown".
 
 - A member that has seen no block of its view being committed sends `Bulwark-Log-Time: unknown`. A replay of its WAL or a catch-up does not count.
   If any member says so, the reader waits for a block, and the age is unknown if none comes. A liar can thereby cost one wait a minute, as before.

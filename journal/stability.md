@@ -147,7 +147,7 @@ Its slow recovery in `overload` was not traced.
 
 ## Open violations
 
-The first and the fourth row are [fixed](bug-forwards-delay-votes-at-leader.md). The simulator's `TestOpenViolations` has expected failures for the others of the first five.
+The first and the fourth row are [fixed](bugs/consensus/forwards-delay-votes-at-leader.md). The simulator's `TestOpenViolations` has expected failures for the others of the first five.
 
 | Case | Cause |
 |---|---|

@@ -5,7 +5,7 @@
 A successor started from its predecessor's registry alone. On real members it approved `breaker.close` under another engineer's lease, a firmware push under a freeze, and a fourth spillway gate in an hour.
 The runbook told operators to request leases and freezes again, which left a gap and could not restore a quota.
 
-The registry also had to fit in the genesis block, so [a registry above 79 MiB](bug-successor-genesis-too-large.md) had no successor. The real limit was lower: the first large run of this work showed that
+The registry also had to fit in the genesis block, so [a registry above 79 MiB](bugs/membership/successor-genesis-too-large.md) had no successor. The real limit was lower: the first large run of this work showed that
 `member init` refused a `genesis-entries.json` above 64 MiB, which is a genesis of 48 MiB in base64. That file may now have 128 MiB, since `council assemble` still writes such a genesis.
 
 ## Which tables to inherit

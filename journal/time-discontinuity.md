@@ -1,6 +1,6 @@
 # An outage that nobody measured ends the approvals
 
-**Problem.** In a log that is ahead of the clocks, [two kinds of outage](bug-approval-outlives-outage.md) did not age approvals. The readings fit an outage of any length,
+**Problem.** In a log that is ahead of the clocks, [two kinds of outage](bugs/time/approval-outlives-outage.md) did not age approvals. The readings fit an outage of any length,
 so no estimate is safe. The only right answer is to treat the outage as unbounded.
 
 **Decision.** A member's clock has a *discontinuity* if it starts with a stored lead or behind the log, or if it drops over 16 s of lead in a halt. It survives a restart, through `data/log-lead`.

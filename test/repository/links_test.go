@@ -18,7 +18,7 @@ var (
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 	// citationPattern matches a page that a Go comment cites.
-	citationPattern = regexp.MustCompile(`\b(?:docs|journal)/[a-z0-9-]+\.md\b`)
+	citationPattern = regexp.MustCompile(`\b(?:docs|journal)/[a-z0-9/-]+\.md\b`)
 )
 
 // listAnchors returns the fragments that GitHub gives the headings of markdown.

@@ -25,7 +25,7 @@ type Config struct {
 	// Region defaults to the one in an AWS host name, and then to us-east-1.
 	Region string `json:"region,omitzero"`
 	// AllowsPlainHTTP accepts an http URL outside loopback. It is off because the network can then read every
-	// entry, and is for a network that is encrypted in another way. See journal/bug-archive-settings.md.
+	// entry, and is for a network that is encrypted in another way. See journal/bugs/storage/archive-settings.md.
 	AllowsPlainHTTP bool `json:"allow_plain_http,omitzero"`
 	// IsReadOnly makes the member read from the archive but never upload to it.
 	IsReadOnly bool `json:"read_only,omitzero"`
