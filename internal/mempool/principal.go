@@ -15,7 +15,7 @@ const (
 	// A principal is throttled for throttleDuration after it was over its share, or was refused for that.
 	throttleDuration = time.Second
 	// throttledBatchInterval separates the small batches of throttled principals, since each batch costs every member a signature.
-	throttledBatchInterval = 2 * sharePeriod
+	throttledBatchInterval = shareBurst
 )
 
 // principal is what the pool holds of one author.

@@ -274,10 +274,13 @@ func (o *Orderer) ObserveCommit(commit *consensus.Commit) {
 
 // getCongestedLatency is twice the time from the cut to the commit of an unloaded block.
 func (o *Orderer) getCongestedLatency() time.Duration {
-	if o.timing.IsSingleSite {
-		return o.timing.UsualLate / 5
+	switch {
+	case !o.timing.IsSingleSite:
+		return o.timing.UsualLate * 2 / 5
+	case o.view.builder.hasBacklog: // one block at a time is in flight, and its limit keeps it short
+		return o.timing.UsualLate / 10
 	}
-	return o.timing.UsualLate * 2 / 5
+	return o.timing.UsualLate / 5
 }
 
 // sendOrHandle is Send, also to this member itself.

@@ -9,7 +9,7 @@ import (
 func TestForecastIsAboutOneBlockOfAFlood(t *testing.T) {
 	h := newSelectionHarness(t, 2)
 	inputs := append(h.signActions(getUserName(0), MaxBlockCost, 0), h.signActions(getUserName(1), 1, 0)...)
-	for hasBacklog, expectedCount := range map[bool]int{false: floodCount*baseCharge + 1, true: baseCharge + 1} {
+	for hasBacklog, expectedCount := range map[bool]int{false: (floodCount+1)*baseCharge + 1, true: baseCharge + 1} {
 		forecast, count := Forecast{HasBacklog: hasBacklog}, 0
 		for _, input := range inputs {
 			if forecast.HasRoom(input) {

@@ -23,10 +23,10 @@ const (
 	minSourceRunCount = MaxBlockCost / 4
 )
 
-// getExcessLimit returns what backlogCount principals together may exceed baseCharge by: half of what the others have, or else
-// one baseCharge for each principal by which they differ from floodCount. So a lone burst gets what ten floods would, and a burst from many is no flood.
-func getExcessLimit(baseTotal, backlogCount int) int {
-	return max((baseTotal-backlogCount*baseCharge)/2, max(floodCount-backlogCount, backlogCount-floodCount, 1)*baseCharge)
+// getExcessLimit returns what backlogCount principals, whose part of baseTotal is backlogBase, may add to a block. In all they
+// get baseCharge each and half of what the others have, and at least what ten floods do.
+func getExcessLimit(baseTotal, backlogCount, backlogBase int) int {
+	return max(backlogCount*baseCharge+max((baseTotal-backlogBase)/2, baseCharge), (floodCount+1)*baseCharge) - backlogBase
 }
 
 // Source is the candidates for which one member answers. A forgery drops the rest of them from the block.
@@ -289,7 +289,7 @@ func (c *Candidates) dropEmptyRuns() {
 
 // takeTurns passes one head after another to take, until the charges reach those of blockCount blocks. take reports whether it used the turn.
 func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*principalQueue) bool) {
-	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*getExcessLimit(s.baseTotal, len(*queues)) {
+	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*s.getExcessLimit(len(*queues)) {
 		queue := (*queues)[0]
 		position := &queue.cursors[0]
 		if !s.isDropped[position.source] && !s.isSelected[queue.head.key] && take(queue) {
@@ -304,6 +304,11 @@ func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*princ
 			heap.Pop(queues)
 		}
 	}
+}
+
+// getExcessLimit takes the number of queues that have a candidate left. They have all had baseCharge once the excess begins.
+func (s *selector) getExcessLimit(queueCount int) int {
+	return getExcessLimit(s.baseTotal, queueCount, queueCount*baseCharge)
 }
 
 // chargeHead leaves a principal's first input out of the excess, so that large ones cannot end the first round.

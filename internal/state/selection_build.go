@@ -136,40 +136,41 @@ func (b *selectionBuilder) rankNext(queue *principalQueue) bool {
 	if !b.meterNext(queue) {
 		return false
 	}
-	queue.head, queue.rank = queue.selected[queue.nextIndex], queue.orderedCharge+queue.nextCharge
+	queue.head, queue.rank = queue.selected[queue.nextIndex], queue.orderedCharge
 	return true
 }
 
-// orderExcess always continues with the principal whose charge would be lowest. It reports whether an input remains.
+// orderExcess always continues with the principal whose charge is lowest, so a costly first input goes before a flood's further ones.
+// It reports whether an input remains.
 func (b *selectionBuilder) orderExcess(queues queueHeap) (hasBacklog bool) {
 	if b.isBlockFull {
 		return true
 	}
-	remaining := queues[:0]
+	remaining, backlogBase := queues[:0], 0
 	for _, queue := range queues {
 		queue.isReserved = false // Select left that of its last head
 		if b.rankNext(queue) {
-			remaining = append(remaining, queue)
+			remaining, backlogBase = append(remaining, queue), backlogBase+min(queue.orderedCharge, baseCharge)
 		}
 	}
 	heap.Init(&remaining)
-	limit := getExcessLimit(b.baseTotal, len(remaining))
+	// Any one action fits, unless the block has an excess already.
+	room, isFirst := getExcessLimit(b.baseTotal, len(remaining), backlogBase), b.excessTotal == 0
+	room -= b.excessTotal
 	for len(remaining) > 0 {
 		queue := remaining[0]
-		// Any one action fits, unless the block has an excess already.
-		if excess := queue.getNextExcess(); b.excessTotal+excess > limit && (b.excessTotal > 0 || excess > MaxActionCost) {
-			return true
-		}
 		// Only a principal's first change set is checked outside the consensus goroutine.
 		isUnprepared := queue.nextIndex > 0 && queue.nextCharge > maxInlineCost && mayHoldChangeSet(queue.head.request.Kind)
-		if !isUnprepared {
+		isSkipped := isUnprepared || queue.nextCharge > room && (!isFirst || queue.nextCharge > MaxActionCost)
+		if !isSkipped {
+			room, isFirst = room-queue.nextCharge, false
 			b.orderNext(queue)
 		}
-		hasBacklog = hasBacklog || isUnprepared
+		hasBacklog = hasBacklog || isSkipped
 		switch {
 		case b.isBlockFull:
 			return true
-		case isUnprepared || !b.rankNext(queue):
+		case isSkipped || !b.rankNext(queue):
 			heap.Pop(&remaining)
 		default:
 			heap.Fix(&remaining, 0)

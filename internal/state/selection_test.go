@@ -110,17 +110,37 @@ func TestManyPrincipalsFillABlockWithUrgentAndOldRequestsFirst(t *testing.T) {
 	require.Equal(t, "the newest request is ordered", keys[inputs[userCount-1].Key()], false)
 }
 
+// The floods are costly too, and older, so only a draw can order it.
 func TestLargeInputGetsATurnBesideFloods(t *testing.T) {
 	h := newSelectionHarness(t, floodCount+1)
+	var floods []*Input
+	for index := range floodCount {
+		floods = append(floods, h.signActions(getUserName(index), 4*floodCount*largeTurnInterval, 20_000)...)
+	}
 	large := h.signActions(getUserName(floodCount), 1, 30_000)[0]
-	sources := []Source{parseSource(h.signFloods(200)...), parseSource(large)}
-	for range largeTurnInterval {
+	sources := []Source{parseSource(floods...), parseSource(large)}
+	for range 4 * floodCount * largeTurnInterval {
 		if _, keys := h.commitDraft(h.makeDraft(sources...)); keys[large.Key()] {
 			require.Equal(t, "the height modulo largeTurnInterval", h.chain.Tip.Height%largeTurnInterval, 0)
 			return
 		}
 	}
-	t.Errorf("%d blocks left out the large request", largeTurnInterval)
+	t.Errorf("%d blocks left out the large request", 4*floodCount*largeTurnInterval)
+}
+
+// In an incident, about as many principals as there are floods can each have a request for a fleet waiting.
+func TestCostlyFirstInputsGoBeforeTheExcessOfFloods(t *testing.T) {
+	h := newSelectionHarness(t, 2*floodCount)
+	var costly []*Input
+	for index := range floodCount {
+		costly = append(costly, h.signActions(getUserName(floodCount+index), 1, 30_000)...)
+	}
+	draft := h.makeDraft(parseSource(h.signFloods(200)...), parseSource(costly...))
+	draft.Height = largeTurnInterval + 1
+	_, keys := h.commitDraft(draft)
+	if orderedCount := len(slices.DeleteFunc(costly, func(input *Input) bool { return !keys[input.Key()] })); orderedCount < 4 {
+		t.Errorf("the block has %d of the costly requests, expected at least 4", orderedCount)
+	}
 }
 
 // A forgery has the key of the victim's request, and others have the names of many principals.
