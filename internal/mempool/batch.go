@@ -265,7 +265,7 @@ func (f *batchFiller) mayAdd(next *item) bool {
 	case author.isThrottled(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
 		return false
 	}
-	limit := max(baseSize, f.spareWindow, int(author.committedHere.rate*shareBurst.Seconds()))
+	limit := max(baseSize, f.spareWindow, int(author.committedHere.rate*(shareBurst+f.pool.shares.stall).Seconds()))
 	if window := &f.pool.congestion; f.now < window.windowUntil {
 		limit = min(limit, max(window.getWindow()/4, baseSize))
 	}

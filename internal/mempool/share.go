@@ -13,7 +13,7 @@ import (
 // principals at a limited rate. All members read the same log, so in a congestion they throttle the same principals.
 const (
 	// The heavyCount busiest principals share a budget, which is at least what all the others use. It brings the council to
-	// targetUtilization of its rate in the congestion. That target then grows, or in a congestion decays, by targetDriftRate a second.
+	// targetUtilization of its rate in the congestion. That target then grows by targetDriftRate a second.
 	heavyCount        = 10
 	targetUtilization = 0.55
 	targetDriftRate   = 0.05
@@ -34,8 +34,8 @@ type shareMeter struct {
 	debts map[string]int
 	// light leaves out the heavyCount busiest principals.
 	total, light rateMeter
-	// capacity is the highest total rate of the congestion, and targetRate the one that the shares aim at.
-	capacity, targetRate float64
+	// capacity is a moving average of the total rate while commits are slow. targetRate is the one that the shares aim at.
+	capacity, peakCapacity, targetRate float64
 	// stall extends shareBurst after a gap between commits or a slow one, since a principal within its share then catches up too.
 	stall time.Duration
 	// Shares apply from a congestion until activeUntil, which each throttled principal extends. Otherwise a flood may use the spare capacity.
@@ -74,11 +74,14 @@ func (p *Pool) MarkCongested(latency time.Duration) {
 			startedAt = max(startedAt, commit.committedAt)
 		}
 	}
+	sample := float64(total) / (now - startedAt).Seconds()
 	if now >= meter.activeUntil {
-		meter.capacity = 0
+		meter.capacity, meter.peakCapacity = sample, 0
 	}
-	meter.capacity = max(meter.capacity, float64(total)/(now-startedAt).Seconds())
-	meter.targetRate, meter.activeUntil = targetUtilization*meter.capacity, now+throttleDuration
+	meter.capacity += (sample - meter.capacity) / 4
+	meter.peakCapacity = max(meter.peakCapacity, meter.capacity)
+	// If the delay has another cause, the samples show only what the shares have allowed.
+	meter.targetRate, meter.activeUntil = targetUtilization*max(meter.capacity, meter.peakCapacity*2/3), now+throttleDuration
 	meter.stall = max(meter.stall, min(latency, maxStall))
 }
 
@@ -132,7 +135,7 @@ func (p *Pool) updateShares(now time.Duration) {
 func (m *shareMeter) finishPeriod(now time.Duration) {
 	elapsed := now - m.updatedAt
 	drift := 1 + targetDriftRate*min(elapsed, maxStall).Seconds()
-	m.capacity, m.targetRate = m.capacity/drift, m.targetRate*drift
+	m.peakCapacity, m.targetRate = m.peakCapacity/drift, m.targetRate*drift
 	if now >= m.activeUntil {
 		m.targetRate = 0
 	}

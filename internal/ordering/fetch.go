@@ -169,6 +169,9 @@ func (o *Orderer) sendReply(to certificate.MemberID, message wire.Message) {
 func (o *Orderer) answerCutRequest(from certificate.MemberID, request *wire.CutRequest) {
 	leader := &o.view.leader
 	leader.demandedHeight = max(leader.demandedHeight, min(request.DemandedHeight, o.getWindowStart()+CutWindow))
+	if o.isLeader() {
+		o.requestTimedQCs(from, request.Timed)
+	}
 	for held := range o.iterateCuts {
 		if held.message.Height > request.AboveHeight {
 			o.sendReply(from, held.message)
@@ -179,6 +182,9 @@ func (o *Orderer) answerCutRequest(from certificate.MemberID, request *wire.CutR
 func (o *Orderer) answerManifestRequest(from certificate.MemberID, request *wire.ManifestRequest) {
 	origin := o.view.laneByID[request.Entry.Origin]
 	if origin == nil {
+		return
+	}
+	if from == o.core.Leader() && o.sendTimedQC(origin) {
 		return
 	}
 	switch held := origin.findManifest(request.Entry); {

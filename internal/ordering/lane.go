@@ -46,7 +46,8 @@ type heldManifest struct {
 	certifiedAt time.Duration
 	// announcedAt is that arrival too, but no reminder moves it.
 	announcedAt time.Duration
-	isForwarded bool
+	// isTimed reports that the leader has been told of that.
+	isTimed bool
 }
 
 type offer struct {

@@ -9,7 +9,7 @@
 //
 //  1. Honest members that build on one parent from one cut build the same block.
 //  2. Every batch of a certified manifest is at f + 1 honest members, until a committed cut names a later manifest.
-//  3. A timer runs only on something that the leader has been sent, and never while the window of cuts keeps the leader from cutting.
+//  3. A timer runs only on something that the leader has been offered, and never while the window of cuts keeps the leader from cutting.
 //  4. The memory and the work that one peer can cause are bounded. A batch is parsed only once a cut names it.
 //
 // docs/protocol.md has the rules, and derives the bound on a request's wait from them.

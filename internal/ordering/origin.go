@@ -20,9 +20,8 @@ const (
 	maxUnnamedBatchCount = wire.MaxBatchCount / 2
 	// manifestBurst is how far ahead of those rates the manifests may arrive.
 	manifestBurst = 500 * time.Millisecond
-	// Every member handles every origin's manifests. Above minLoadedRate, each origin with a batch adds originBatchInterval to the interval.
+	// Every member handles every origin's manifests. So the interval is also originBatchInterval for each origin with a batch.
 	originBatchInterval = 4 * time.Millisecond
-	minLoadedRate       = 3000
 	// maxInlineRate bounds the units a second that the leader sends inline to all its peers together.
 	maxInlineRate = 90_000
 	// busyDuration is for how long a backlog makes the council busy.
@@ -61,9 +60,9 @@ func (o *Orderer) getInlineRate() float64 {
 	return maxInlineRate / float64(max(o.timing.CutFanOut, 1))
 }
 
-// getLoadedBatchInterval returns what the number of active origins requires, or 0 at a load within that of the bounds.
-func (o *Orderer) getLoadedBatchInterval() (interval time.Duration) {
-	if last := o.view.cuts.accepted; last != nil && o.config.Pool.GetLightRate() > minLoadedRate {
+// getSharedBatchInterval returns the interval that the number of active origins requires.
+func (o *Orderer) getSharedBatchInterval() (interval time.Duration) {
+	if last := o.view.cuts.accepted; last != nil {
 		for _, entry := range last.message.Entries {
 			if !entry.IsEmpty() {
 				interval += originBatchInterval
@@ -121,7 +120,7 @@ func (o *Orderer) sendManifest(added *wire.Batch) {
 	if !own.hasRoom(manifest, 1) { // the peers have none either, and would ignore the batch
 		added = nil
 	}
-	nextAt := o.now + max(getBatchInterval(own.getUnsentSize(manifest)), o.getLoadedBatchInterval())
+	nextAt := o.now + max(getBatchInterval(own.getUnsentSize(manifest)), o.getSharedBatchInterval())
 	o.view.origin = originState{manifest: manifest, hash: manifest.Hash(), sentAt: o.now, nextBatchAt: nextAt, earliestBatchAt: nextAt}
 	if o.config.Pool.CountUnnamedBatches() >= maxUnnamedBatchCount {
 		o.view.origin.nextBatchAt = o.now + o.timing.Late

@@ -65,7 +65,7 @@ func (o *Orderer) findPendingSince() time.Duration {
 	if view == nil {
 		return since
 	}
-	spreadTime := o.timing.Delay + max(minBatchInterval, o.getLoadedBatchInterval())
+	spreadTime := o.timing.Delay + max(minBatchInterval, o.getSharedBatchInterval())
 	for _, origin := range view.lanes {
 		for _, held := range origin.manifests {
 			if held.certifiedAt != 0 && held.entry.Sequence > origin.committedSequence && !held.entry.IsEmpty() {

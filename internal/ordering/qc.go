@@ -8,7 +8,7 @@ import (
 )
 
 // A manifest's QC is verified only by a member that relies on it: the leader, a member that lacks
-// the batches, and one that is about to time the leader on it. So the usual follower verifies none.
+// the batches, and one that is about to complain about it. So the usual follower verifies none.
 
 func (o *Orderer) receiveManifestQC(from certificate.MemberID, qc *wire.ManifestQC) {
 	held := o.admitManifest(from, &qc.Manifest)
@@ -49,6 +49,45 @@ func (o *Orderer) admitForLeader(from certificate.MemberID, qc *wire.ManifestQC)
 	held := origin.addManifest(&qc.Manifest, qc.GetEntry())
 	held.qc = qc
 	return held
+}
+
+// requestTimedQCs asks a follower for each QC that its origin has kept from the leader. A leader that is merely late asks for none.
+func (o *Orderer) requestTimedQCs(follower certificate.MemberID, entries []wire.Entry) {
+	for _, entry := range entries {
+		origin := o.view.laneByID[entry.Origin]
+		if origin == nil || entry.Sequence <= o.view.leader.getNamedSequence(entry.Origin) {
+			continue
+		}
+		isHeld := false
+		for _, held := range slices.Backward(origin.manifests) {
+			isHeld = isHeld || held.entry.Sequence >= entry.Sequence && o.findQC(held) != nil
+		}
+		if !isHeld {
+			o.host.Send(follower, &wire.ManifestRequest{Entry: entry})
+		}
+	}
+}
+
+// sendTimedQC sends the leader the highest valid QC of origin on which this member may time it, and reports false if there is none.
+func (o *Orderer) sendTimedQC(origin *lane) bool {
+	var highest *heldManifest
+	for _, held := range slices.Backward(origin.manifests) {
+		if held.certifiedAt != 0 && (highest == nil || held.entry.Sequence > highest.entry.Sequence) && o.checkTimedQC(held) {
+			highest = held
+		}
+	}
+	if highest != nil {
+		o.sendReply(o.core.Leader(), highest.qc)
+	}
+	return highest != nil
+}
+
+// checkTimedQC stops the timer of a manifest whose QC is invalid, and reports whether it is valid.
+func (o *Orderer) checkTimedQC(held *heldManifest) bool {
+	if o.findQC(held) == nil {
+		held.isTimed, held.certifiedAt = false, 0
+	}
+	return held.qc != nil
 }
 
 // findQC returns the manifest's verified QC, or nil. It verifies the offers until one is valid.

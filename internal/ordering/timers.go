@@ -119,22 +119,13 @@ func (o *Orderer) findExcessCut() (arrivedAt time.Duration) {
 	return arrivedAt
 }
 
-// remindLeader sends the leader, directly, all that it needs for what it owes. A timer counts only from a moment before that.
+// remindLeader tells the leader, directly, what it owes. A timer counts only from a moment before that.
 func (o *Orderer) remindLeader() {
 	timers, reminderDelay := &o.view.timers, 3*o.timing.Delay/2
 	since, _ := o.findOwedCut()
 	isOwed := o.getOwedTime(since, o.now) >= reminderDelay
-	for held := range o.iterateUnnamed {
-		// Until a cut has left the manifest out, the leader may just be waiting for its next one. All followers would then send it every QC.
-		forwardDelay := reminderDelay + o.getMaxCutInterval()
-		if last := o.view.cuts.accepted; last == nil || last.arrival.Monotonic > held.certifiedAt+o.timing.Delay {
-			forwardDelay = reminderDelay
-		}
-		if !held.isForwarded && o.getOwedTime(held.certifiedAt, o.now) >= forwardDelay {
-			o.forwardQC(held, reminderDelay+o.getMaxCutInterval())
-		}
-		isOwed = isOwed || held.isForwarded
-	}
+	timed, isManifestOwed := o.startTimers(reminderDelay)
+	isOwed = isOwed || isManifestOwed
 	excessAt := o.findExcessCut()
 	isQCOwed := excessAt != 0 && o.now-excessAt >= reminderDelay
 	if !isOwed && !isQCOwed || o.isLeader() || o.now-timers.remindedAt < o.timing.Delay {
@@ -147,27 +138,29 @@ func (o *Orderer) remindLeader() {
 	if qc := o.core.FindHighestCommitQC(); qc != nil {
 		o.host.Send(o.core.Leader(), &wire.QC{QC: *qc})
 	}
-	o.host.Send(o.core.Leader(), &wire.CutRequest{ViewID: o.view.id, AboveHeight: o.getCutHeight(), DemandedHeight: timers.demandedHeight})
+	o.host.Send(o.core.Leader(), &wire.CutRequest{ViewID: o.view.id, AboveHeight: o.getCutHeight(), DemandedHeight: timers.demandedHeight, Timed: timed})
 }
 
-func (o *Orderer) forwardQC(held *heldManifest, maxDelay time.Duration) {
-	qc := o.findQC(held)
-	if qc == nil {
-		held.certifiedAt = 0
-		return
-	}
-	// The origin may have kept the QC from the leader for as long as the window was full.
-	held.isForwarded, held.certifiedAt = true, max(held.certifiedAt, o.now-maxDelay-peers.TickInterval)
-	o.sendOrHandle(o.core.Leader(), qc)
-}
-
-// ResendToLeader has the QCs forwarded again, after a new connection to the leader.
-func (o *Orderer) ResendToLeader() {
+// startTimers reports whether the leader has owed a manifest for reminderDelay, and returns the highest unnamed entry of each origin.
+// Sending the leader their QCs instead would overload one that is merely slow, and verifying them would overload the followers.
+func (o *Orderer) startTimers(reminderDelay time.Duration) (timed []wire.Entry, isOwed bool) {
 	for held := range o.iterateUnnamed {
-		if held.isForwarded {
-			o.sendOrHandle(o.core.Leader(), held.qc)
+		if !held.isTimed && o.getOwedTime(held.certifiedAt, o.now) >= reminderDelay {
+			// The origin may have kept the QC from the leader for as long as the window was full.
+			held.isTimed, held.certifiedAt = true, max(held.certifiedAt, o.now-reminderDelay-peers.TickInterval)
+		}
+		isOwed = isOwed || held.isTimed
+		// Reminders are d apart, so one lists a manifest before its timer starts, or at once.
+		if o.now-held.certifiedAt < reminderDelay-o.timing.Delay {
+			continue
+		}
+		if last := len(timed) - 1; last < 0 || timed[last].Origin != held.entry.Origin {
+			timed = append(timed, held.entry)
+		} else if held.entry.Sequence > timed[last].Sequence {
+			timed[last] = held.entry
 		}
 	}
+	return timed, isOwed
 }
 
 // IsActive reports that some input waits for the leader, or that a cut waits for this member.
@@ -207,8 +200,12 @@ func (o *Orderer) Observe(watch pacemaker.Watch) pacemaker.Observation {
 	since, cause := o.findOwedCut()
 	addWait(o.getOwedTime(max(since, watch.Since), watch.Until), cause)
 	for held := range o.iterateUnnamed {
-		if held.isForwarded {
-			addWait(o.getOwedTime(max(o.getTimerStart(held), watch.Since), watch.Until), "a certified manifest is in no cut")
+		if !held.isTimed {
+			continue
+		}
+		// The QC is verified only when the leader is about to be late.
+		if wait := o.getOwedTime(max(o.getTimerStart(held), watch.Since), watch.Until); wait < o.timing.Late-peers.TickInterval || o.checkTimedQC(held) {
+			addWait(wait, "a certified manifest is in no cut")
 		}
 	}
 	if since := o.findBlockedVote(); since != 0 {
@@ -273,7 +270,7 @@ func trackCondition(holds bool, since, now time.Duration) time.Duration {
 // IsTiming reports that the leader is being timed on a manifest, so that this member needs each commit QC at once.
 func (o *Orderer) IsTiming() bool {
 	for held := range o.iterateUnnamed {
-		if held.isForwarded {
+		if held.isTimed {
 			return true
 		}
 	}

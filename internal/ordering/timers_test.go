@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,33 +30,28 @@ func TestLeaderOwesAFirstCutAndOneInEachIdleInterval(t *testing.T) {
 	h.requireLateAfter(peers.IdleBlockInterval+late, "leader sent no cut")
 }
 
-func TestLeaderIsTimedOnAQCThatItHasBeenSent(t *testing.T) {
+func TestLeaderIsTimedOnAQCThatItHasBeenOffered(t *testing.T) {
 	h := startFollower(t)
 	entry := h.spread(2, 1, h.makeInputs(1))
 	h.requireLateAfter(late, unnamedCause)
-	require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)
-	require.Equal(t, "the leader was asked directly", len(takeSent[*wire.CutRequest](h, 0)) > 0, true)
+	require.Equal(t, "the QCs sent to the leader unasked", len(takeSent[*wire.ManifestQC](h, 0)), 0)
+	reminders := takeSent[*wire.CutRequest](h, 0)
+	require.Equal(t, "the leader was told directly, again and again", len(reminders) > 2 && slices.Equal(reminders[0].Timed, []wire.Entry{entry}), true)
+	h.deliver(0, &wire.ManifestRequest{Entry: entry})
+	require.Equal(t, "the QCs sent on request", len(takeSent[*wire.ManifestQC](h, 0)), 1)
 	h.sendCut(entry)
 	h.requireOnTime()
 	require.Equal(t, "the block's entries", len(h.blocks[2].Entries), 1)
 }
 
-// Under load the leader waits between cuts. If all followers then forwarded every QC, that would overload it.
-func TestQCIsForwardedOnlyOnceACutHasLeftItOutOrIsOverdue(t *testing.T) {
-	for name, hasCut := range map[string]bool{"no cut": false, "a cut without it": true} {
-		t.Run(name, func(t *testing.T) {
-			h := startFollower(t)
-			h.spread(2, 1, h.makeInputs(1))
-			h.runFor(2 * delay)
-			require.Equal(t, "the QCs sent within the leader's interval", len(takeSent[*wire.ManifestQC](h, 0)), 0)
-			if hasCut {
-				h.sendCut()
-				h.runFor(peers.TickInterval)
-			} else {
-				h.runFor(delay)
-			}
-			require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)
-		})
+// If all followers sent a slow leader every QC, that would overload it.
+func TestLeaderAsksOnlyForTheTimedQCsThatItLacks(t *testing.T) {
+	h := startHarness(t, 0)
+	held := h.spread(2, 1, h.makeInputs(1))
+	_, withheld := h.makeBatch(3, 1, h.makeInputs(1))
+	h.deliver(1, &wire.CutRequest{ViewID: h.view.id, Timed: []wire.Entry{held, withheld.GetEntry()}})
+	if requests := takeSent[*wire.ManifestRequest](h, 1); len(requests) != 1 || requests[0].Entry != withheld.GetEntry() {
+		t.Errorf("the leader sent the requests %v, expected only that for the QC that it lacks", requests)
 	}
 }
 
@@ -200,15 +196,6 @@ func TestRejoinIsDeferredOnlyInAYoungView(t *testing.T) {
 		h.deliver(0, h.signCut(cut))
 		h.requireLateAfter(late, "leader keeps a rejoin or a redemption out of its blocks")
 	})
-}
-
-func TestNewConnectionToTheLeaderCarriesTheTimedQCs(t *testing.T) {
-	h := startFollower(t)
-	h.spread(2, 1, h.makeInputs(1))
-	h.runFor(late / 2)
-	h.sent = nil
-	h.ResendToLeader()
-	require.Equal(t, "the QCs sent to the leader", len(takeSent[*wire.ManifestQC](h, 0)), 1)
 }
 
 // Peers that send other batches may only have used up their budgets for replies.

@@ -23,9 +23,6 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 	r.sendRecoveryRequest(id)
 	r.sendClockRequest(id)
 	r.sendHeartbeat(peer)
-	if id == r.core.Leader() {
-		r.orderer.ResendToLeader()
-	}
 }
 
 // sendHeartbeats sends them once per peers.HeartbeatInterval, and early when this

@@ -111,6 +111,8 @@ func (m *Cut) isSorted() bool {
 type CutRequest struct {
 	ViewID
 	AboveHeight, DemandedHeight uint64
+	// Timed has the newest manifest of each origin on which the sender times the leader. The leader asks for the QCs that it lacks.
+	Timed []Entry
 }
 
 func (*CutRequest) messageType() messageType { return typeCutRequest }
@@ -119,8 +121,10 @@ func (m *CutRequest) write(builder *cryptobyte.Builder) {
 	m.writeViewID(builder)
 	builder.AddUint64(m.AboveHeight)
 	builder.AddUint64(m.DemandedHeight)
+	codec.AddList(builder, m.Timed, (*Entry).write)
 }
 
 func (m *CutRequest) read(input *cryptobyte.String) bool {
-	return m.readViewID(input) && input.ReadUint64(&m.AboveHeight) && input.ReadUint64(&m.DemandedHeight)
+	return m.readViewID(input) && input.ReadUint64(&m.AboveHeight) && input.ReadUint64(&m.DemandedHeight) &&
+		codec.ReadList(input, &m.Timed, certificate.MaxMemberCount, (*Entry).read)
 }

@@ -61,7 +61,7 @@ func makeSamples() []Message {
 		&manifest,
 		&Ack{ManifestHash: manifest.Hash(), Signature: certificate.Signature{1}},
 		&ManifestQC{Manifest: manifest, Signatures: []MemberSignature{{Signer: 1, Signature: certificate.Signature{2}}}},
-		&CutRequest{ViewID: view, AboveHeight: 3, DemandedHeight: 4},
+		&CutRequest{ViewID: view, AboveHeight: 3, DemandedHeight: 4, Timed: []Entry{{Origin: 2, Sequence: 5}}},
 		&ManifestRequest{Entry: manifest.GetEntry()},
 		&BatchRequest{Origin: 3, ID: batch.GetID()},
 	}
