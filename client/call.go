@@ -61,9 +61,6 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 	if ctx.Err() != nil {
 		return nil, c.newUnknownOutcome(call, context.Cause(ctx))
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		call.route.SetDeadline(deadline)
-	}
 	c.startCall(call)
 	for {
 		select {

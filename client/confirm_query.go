@@ -82,6 +82,7 @@ func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.C
 	if c.isConfirmed(ConfirmationLifetime) {
 		timeout = renewalQueryTimeout
 	}
+	timeout += c.router.GetOwnDelay()
 	c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -101,20 +101,14 @@ func (d *dialer) takeConnection() dialResult {
 	return d.openConnection()
 }
 
-// closeIfSilent closes the connections unless one has opened or received a byte within duration. On a slow link, the answer to a probe waits behind other data.
-func (d *dialer) closeIfSilent(duration time.Duration) bool {
-	var silent []*ownedConn
+// listSilentConnections returns the connections that have received no byte from since on. On a slow link, the answer to a probe waits behind other data.
+func (d *dialer) listSilentConnections(since time.Time) (silent []*ownedConn) {
 	for key := range d.connections.Range {
-		conn, _ := key.(*ownedConn)
-		if time.Since(conn.openedAt)-time.Duration(conn.lastReadAge.Load()) < duration {
-			return false
+		if conn, _ := key.(*ownedConn); conn.isSilentSince(since) {
+			silent = append(silent, conn)
 		}
-		silent = append(silent, conn)
 	}
-	for _, conn := range silent {
-		_ = conn.Close() // its calls fail, and dial again
-	}
-	return len(silent) > 0
+	return silent
 }
 
 // ownedConn is a connection that closes with its endpoint.
@@ -125,6 +119,11 @@ type ownedConn struct {
 	openedAt   time.Time
 	// lastReadAge is the time.Duration from openedAt to the last byte that has arrived.
 	lastReadAge atomic.Int64
+}
+
+// isSilentSince ignores the first half of the period, in which the connection may still have worked.
+func (c *ownedConn) isSilentSince(since time.Time) bool {
+	return c.openedAt.Add(time.Duration(c.lastReadAge.Load())).Before(since.Add(time.Since(since) / 2))
 }
 
 func (c *ownedConn) Read(buffer []byte) (int, error) {

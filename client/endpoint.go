@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,6 +35,8 @@ type endpoint struct {
 	getService func() bulwarkv1connect.CouncilServiceClient
 	// close ends the connections.
 	close func()
+	// isReplacing is set while ReplaceIfSilent tests a new connection.
+	isReplacing atomic.Bool
 
 	// route is nil for an endpoint that the router does not use.
 	route *failover.Endpoint

@@ -49,3 +49,14 @@ func TestClientReplacesSilentConnectionsAfterAnOutage(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A new connection would be just as slow, and its handshake would exceed the client's timeout.
+func TestClientKeepsTheConnectionOfASlowMember(t *testing.T) {
+	const responseDelay = 8 * time.Second
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, _ := warmUp(t, council)
+		time.Sleep(time.Second)
+		setAllFaults(council, apitest.Fault{ResponseDelay: responseDelay})
+		checkLatencies(t, "slow members", offerLoad(t, c, time.Second, time.Second), responseDelay+remoteLatency)
+	})
+}

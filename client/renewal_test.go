@@ -60,3 +60,18 @@ func TestFrequentConfirmationsKeepOnlyThePoolConnected(t *testing.T) {
 		require.Equal(t, "open connections", openCount.Load(), 11)
 	})
 }
+
+// To a client that is short of CPU, every member answers late.
+func TestConfirmationsOfASlowClientOpenNoConnection(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, _ := warmUp(t, council)
+		offerLoad(t, c, time.Second, 40*time.Second) // the connections outside the pool become idle
+		connectionOffset := council.ConnectionCount.Load()
+		setAllFaults(council, apitest.Fault{ResponseDelay: 600 * time.Millisecond})
+		for range 10 {
+			requestApproval(t, c)
+			require.Value(c.UpdateCouncil(apitest.NewContext(t)))
+		}
+		require.Equal(t, "new connections", council.ConnectionCount.Load()-connectionOffset, 0)
+	})
+}

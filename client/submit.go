@@ -63,6 +63,9 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 	call := &call{wakeup: wait.NewSignal(), request: request, encoded: request.Encode()}
 	call.route = failover.NewSubmission(call, request.Principal, c.lastTag.Add(1), len(call.encoded), startedAt)
 	defer func() { c.logSlowRequest(call, startedAt, err) }()
+	if deadline, ok := ctx.Deadline(); ok {
+		call.route.SetDeadline(deadline)
+	}
 	if request.Urgent {
 		call.route.MarkUrgent()
 	} else if err := c.window.acquireSlot(ctx, call); err != nil {

@@ -82,7 +82,7 @@ func NewRead(caller Caller, plan ReadPlan, startedAt time.Time) Call {
 	return Call{caller: caller, plan: plan, startedAt: startedAt}
 }
 
-// SetDeadline saves the retries that could not succeed by deadline.
+// SetDeadline saves the submissions that could not succeed by deadline.
 func (c *Call) SetDeadline(deadline time.Time) { c.deadline = deadline }
 
 // MarkUrgent has the call copied also in an overload.

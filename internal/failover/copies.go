@@ -13,10 +13,12 @@ const (
 	wholePoolAge = 2 * timelyLatency
 	// firstCopyCandidateCount members are queried for a call's first copy.
 	firstCopyCandidateCount = 2
-	// unreportedCopyInterval separates the first copies that go without a report, which saves a client with rare calls a round trip.
-	unreportedCopyInterval = 3 * time.Second
+	// unreportedCopyInterval separates the first copies that go without a report, which saves a client with few calls the wait for one.
+	unreportedCopyInterval = 6 * time.Second
 	// urgentCopyAge is the age at which an urgent request goes to the pool in an overload.
 	urgentCopyAge = 500 * time.Millisecond
+	// A report that is older than maxBackoff postpones the next query by at most maxTrustedDelay, since the council may have recovered.
+	maxTrustedDelay = 400 * time.Millisecond
 	// refusalPause is the time after a refusal for overload in which a member gets no retry of that principal.
 	refusalPause = 2 * timelyLatency
 )
@@ -124,7 +126,11 @@ func (c *copier) isOverdue(e *Endpoint, sentAt, notBefore time.Time) bool {
 		notBefore = selectLaterTime(notBefore, p.receivedAt.Add(max(maxBackoff, p.delay)))
 	}
 	roundTrip := r.getRoundTrip(e.member.Site)
-	queryAt := sentAt.Add(addTolerance(r.getExpectedDelay(e, c.now)) - roundTrip/2 + minTickPause)
+	expectedDelay := r.getExpectedDelay(e, c.now)
+	queryAt := sentAt.Add(addTolerance(expectedDelay) - roundTrip/2 + minTickPause)
+	if expectedDelay > maxTrustedDelay && !p.isCongested() {
+		queryAt = selectEarlierTime(queryAt, selectLaterTime(sentAt.Add(addTolerance(maxTrustedDelay)), p.receivedAt.Add(maxBackoff)))
+	}
 	c.wakeAt(r.queryLoad(e, selectLaterTime(queryAt, notBefore.Add(-roundTrip)), c.now))
 	return false
 }
@@ -149,7 +155,7 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
 		c.hasReached(call.startedAt.Add(wholePoolAge))
 		return
 	}
-	isUnreported := isFirstCopy && len(call.attempts) == 1 && !call.wasShed() && r.allowsUnreportedCopy(e, c.now)
+	isUnreported := isFirstCopy && window == &e.firstCopies && len(call.attempts) == 1 && !call.wasShed() && r.allowsUnreportedCopy(e, c.now)
 	isUnheld := call.countRunning() == 0 && p.receivedAt.After(call.startedAt)
 	if call.isUrgent && p.isOverloaded { // the report does not cover it
 		isUnheld, notBefore = true, selectLaterTime(notBefore, call.startedAt.Add(urgentCopyAge))
@@ -158,20 +164,15 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
 		return
 	}
 	if isUnreported {
-		r.unreportedCopyAt = c.now
+		r.unreportedCopyAt = selectLaterTime(r.unreportedCopyAt, c.now.Add(-unreportedCopyInterval-1)).Add(unreportedCopyInterval)
 		r.suspect(call.attempts[0].endpoint, c.now)
-		r.startSearch(c.now)
 	}
 	window.admit(c.sendAttempt(call, e), c.now)
 }
 
-// allowsUnreportedCopy reports that the client has lately had no reason to query e, nor any sign of a slow council.
+// allowsUnreportedCopy reports that the client has few calls, and one of two tokens, each of which returns after unreportedCopyInterval.
 func (r *Router) allowsUnreportedCopy(e *Endpoint, now time.Time) bool {
-	p := &e.stream.report
-	if now.Sub(selectLaterTime(r.unreportedCopyAt, p.receivedAt)) < unreportedCopyInterval || p.isCongested() {
-		return false
-	}
-	return max(r.getExpectedDelay(e, now), r.usualLatency) < timelyLatency
+	return r.callRate.countRecent(now) < busyClientCallCount && r.unreportedCopyAt.Before(now) && !e.stream.report.isCongested()
 }
 
 // sendRetry sends a call of a backlog, to one member at a time.

@@ -130,12 +130,14 @@ func TestCallWithAnUnverifiedAnswerIsNotSentAgain(t *testing.T) {
 	require.Equal(t, "submissions", c.countSubmissions(), 1)
 }
 
-func TestOnlyOneCopyGoesWithoutAReport(t *testing.T) {
+func TestOnlyTwoCopiesGoWithoutAReport(t *testing.T) {
 	c := newTestClient(t, "a", "b", "c")
-	c.setReports(&bulwarkv1.LoadReport{DelayMs: 400})
-	c.runFor(unreportedCopyInterval)
-	first, second := c.startSubmission("engineer"), c.startSubmission("engineer")
-	c.runFor(2 * wholePoolAge)
-	require.Equal(t, "attempts of the first call", len(first.attempts), 2)
-	require.Equal(t, "attempts of the second call", len(second.attempts), 1)
+	c.setReports(&bulwarkv1.LoadReport{DelayMs: 900})
+	c.unreportedCopyAt = time.Time{}
+	for _, expectedCount := range []int{2, 2, 1} {
+		call := c.startSubmission("engineer")
+		c.runFor(2 * wholePoolAge)
+		require.Equal(t, "attempts", len(call.attempts), expectedCount)
+		c.FinishCall(call, c.now)
+	}
 }

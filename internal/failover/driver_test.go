@@ -47,10 +47,7 @@ func (*testMember) DialEarly()                {}
 func (*testMember) SendPing()                 {}
 func (*testMember) Close()                    {}
 
-func (m *testMember) CloseIfSilent(time.Duration) bool {
-	m.silenceCount++
-	return true
-}
+func (m *testMember) ReplaceIfSilent(time.Duration) { m.silenceCount++ }
 
 type testSender struct{}
 
@@ -74,6 +71,7 @@ func newTestClient(t *testing.T, sites ...string) *testClient {
 	c.Router = New(Config{Driver: c, Window: new(Window), Random: rand.New(rand.NewPCG(1, 2))})
 	c.membership = chaintest.New(t, 4).Council.Membership()
 	members := c.membership.Members()
+	c.unreportedCopyAt = testTime.Add(time.Hour)
 	c.baseline, c.baselineAt = 50*time.Millisecond, testTime
 	c.pool.startedAt, c.pool.isWarm = testTime.Add(-time.Minute), true
 	for i, site := range sites {

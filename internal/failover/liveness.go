@@ -1,20 +1,15 @@
 package failover
 
-import (
-	"errors"
-	"time"
-)
+import "time"
 
 const (
 	// minProbeTimeout is the time, beyond the round trip, in which a member must answer a probe.
 	minProbeTimeout = timelyLatency / 2
-	// minReconnectTimeout is the time after which a connection without an answer to a probe is replaced.
-	minReconnectTimeout = 3250 * time.Millisecond
+	// reconnectTimeout is the time after which a connection without an answer to a probe is replaced.
+	reconnectTimeout = 3 * time.Second
 	// unneededConnectionDelay is added for a member that no call needs.
 	unneededConnectionDelay = 10 * time.Second
 )
-
-var errSilent = errors.New("the connection is silent")
 
 // liveness tells a frozen member from a busy one, which the latency of calls cannot. A member that has calls and sends nothing
 // gets a probe: a query on its stream, or else a ping. A faulty member can answer probes, so an answer prevents no copy.
@@ -33,8 +28,6 @@ type liveness struct {
 	probeLag time.Duration
 	// reconnectAt is the time at which the probe's connection is replaced, or zero until that is drawn.
 	reconnectAt time.Time
-	// reconnectCount counts the replacements since the last response.
-	reconnectCount int
 }
 
 func (e *Endpoint) hasAttempts() bool {
@@ -64,16 +57,37 @@ func (r *Router) FinishPing(e *Endpoint, isAnswered bool, now time.Time) {
 	}
 }
 
+func (r *Router) measureProbe(e *Endpoint, now time.Time) time.Duration {
+	return min(max(now.Sub(e.probedAt)-r.getRoundTrip(e.member.Site), 0), maxBackoff/2)
+}
+
+// getProbeLag includes the probe in progress.
+func (r *Router) getProbeLag(e *Endpoint, now time.Time) time.Duration {
+	if e.probedAt.IsZero() || !e.IsReady() {
+		return e.probeLag
+	}
+	return max(e.probeLag, r.measureProbe(e, now))
+}
+
+// GetOwnDelay returns the time to add to a read's timeout while the whole pool answers late. The
+// client is then short of CPU, and the handshakes with further members would only slow it more.
+func (r *Router) GetOwnDelay() time.Duration {
+	if r.ownLag < minProbeTimeout {
+		return 0
+	}
+	return 4 * r.ownLag
+}
+
 func (r *Router) finishProbe(e *Endpoint, now time.Time) {
 	if !e.probedAt.IsZero() {
-		e.probeLag = min(max(now.Sub(e.probedAt)-r.getRoundTrip(e.member.Site), 0), maxBackoff/2)
+		e.probeLag = r.measureProbe(e, now)
 		e.probedAt = time.Time{}
 	}
 	r.scheduleTick(now, now)
 }
 
 func (r *Router) recordResponse(e *Endpoint, now time.Time) {
-	e.respondedAt, e.reconnectAt, e.reconnectCount = now, time.Time{}, 0
+	e.respondedAt, e.reconnectAt = now, time.Time{}
 	if e.isFrozen {
 		e.isFrozen, r.rankedAt = false, time.Time{}
 		r.scheduleTick(now, now)
@@ -120,7 +134,7 @@ func (r *Router) checkFrozen(e *Endpoint, now time.Time) time.Time {
 	var frozenAt time.Time
 	for _, other := range r.endpoints {
 		if other.respondedAt.After(silentSince) {
-			frozenAt = selectEarlierTime(frozenAt, silentSince.Add(timeout+2*other.probeLag))
+			frozenAt = selectEarlierTime(frozenAt, silentSince.Add(timeout+2*r.getProbeLag(other, now)))
 		}
 	}
 	if !frozenAt.IsZero() && now.Before(frozenAt) {
@@ -151,12 +165,12 @@ func (r *Router) markFrozen(e *Endpoint) {
 	}
 }
 
-// checkConnection replaces a connection that has been silent for too long. After an outage, TCP would wait about
-// as long again, and a firewall may have dropped the flow for good. It returns the time of its next step.
+// checkConnection has a connection replaced that has been silent for too long. After an outage, TCP would wait
+// about as long again, and a firewall may have dropped the flow for good. It returns the time of its next step.
 func (r *Router) checkConnection(e *Endpoint, now time.Time) time.Time {
+	silentSince := selectLaterTime(e.probedAt, e.respondedAt)
 	if e.reconnectAt.IsZero() {
-		timeout := min(minReconnectTimeout<<min(e.reconnectCount, 8), IdleTimeout)
-		e.reconnectAt = selectLaterTime(e.probedAt, e.respondedAt).Add(timeout + r.drawDuration(timeout/8))
+		e.reconnectAt = silentSince.Add(reconnectTimeout + r.drawDuration(reconnectTimeout/8))
 	}
 	if now.Before(e.reconnectAt) {
 		return e.reconnectAt
@@ -165,15 +179,7 @@ func (r *Router) checkConnection(e *Endpoint, now time.Time) time.Time {
 	if e.isFrozen && now.Sub(r.unroutedAt) > maxBackoff && now.Sub(e.reconnectAt) < unneededConnectionDelay {
 		return now.Add(maxBackoff / 2)
 	}
-	e.reconnectAt = time.Time{}
-	if !e.connection.CloseIfSilent(now.Sub(selectLaterTime(e.probedAt, e.respondedAt))) {
-		e.probedAt = now
-		return now
-	}
-	e.reconnectCount++
-	e.probedAt, e.probeLag = time.Time{}, 0
-	if e.stream != nil {
-		r.CloseStream(e.stream, errSilent, now)
-	}
-	return now
+	e.connection.ReplaceIfSilent(now.Sub(silentSince))
+	e.reconnectAt = now.Add(reconnectTimeout + r.drawDuration(reconnectTimeout))
+	return e.reconnectAt
 }

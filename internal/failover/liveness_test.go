@@ -24,13 +24,12 @@ func TestSilenceOfAllMembersCausesNoCopyAndReplacesTheConnections(t *testing.T) 
 	for _, m := range c.members {
 		m.loadReport = nil
 	}
-	c.unreportedCopyAt = c.now.Add(time.Minute)
 	c.startSubmission("engineer")
-	c.runFor(minReconnectTimeout)
+	c.runFor(reconnectTimeout)
 	require.Equal(t, "submissions", c.countSubmissions(), 1)
 	for _, m := range c.members {
 		require.Equal(t, "queries", m.queryCount, 1)
-		require.Equal(t, "replacements before minReconnectTimeout", m.silenceCount, 0)
+		require.Equal(t, "replacements before reconnectTimeout", m.silenceCount, 0)
 	}
 	c.runFor(time.Second)
 	for _, m := range c.members {

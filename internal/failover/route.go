@@ -53,7 +53,7 @@ func (r *Router) countMissingAttempts(call *Call, now time.Time) (missingCount i
 		if call.isSubmission() || a.isAnswered {
 			continue
 		}
-		if overdueAt := a.getOverdueTime(); now.Before(overdueAt) {
+		if overdueAt := a.getOverdueTime().Add(r.GetOwnDelay()); now.Before(overdueAt) {
 			dueAt = selectEarlierTime(dueAt, overdueAt)
 		} else {
 			overdueCount++
@@ -107,7 +107,10 @@ func (r *Router) chooseEndpoint(call *Call, now time.Time) (best *Endpoint) {
 		switch {
 		case call.needsAgreement(): // the pool, and then the nearest members
 			if !call.isSubmission() && !e.IsReady() && now.Sub(e.readAt) < IdleTimeout {
-				score -= timelyLatency / 2 // it needs no handshake, but its connection should become idle
+				score -= timelyLatency // it needs no handshake
+			}
+			if !e.IsReady() || now.Before(e.getPenaltyEnd()) {
+				rank = 1
 			}
 		case !e.isPooled && !e.IsReady():
 			if call.isSubmission() {

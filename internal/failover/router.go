@@ -38,8 +38,9 @@ type Connection interface {
 	DialEarly()
 	// SendPing starts a ping, which ends with FinishPing.
 	SendPing()
-	// CloseIfSilent closes the member's connections unless a byte has arrived within duration, and reports whether it has.
-	CloseIfSilent(duration time.Duration) bool
+	// ReplaceIfSilent tests a new connection, unless a byte has arrived within duration. If
+	// that answers before the old one does, it closes the old one, whose stream and reads then fail.
+	ReplaceIfSilent(duration time.Duration)
 	// Close ends the connection of a member that has left, or has another address or key.
 	Close()
 }
@@ -65,6 +66,7 @@ type Caller interface {
 // Slots is the Window, or a wrapper that locks it.
 type Slots interface {
 	Release(call *Call, now time.Time)
+	MarkOverloaded(latency time.Duration, now time.Time)
 }
 
 // Random is the part of a *rand.Rand that a Router needs.
@@ -105,7 +107,7 @@ type Router struct {
 	candidateBuffer []candidate
 	trials          trials
 	callRate        callRate
-	// unreportedCopyAt is the time of the last copy that no report has allowed.
+	// unreportedCopyAt is the time after which another copy may go without a report.
 	unreportedCopyAt time.Time
 	// unroutedAt is the last time at which a call found no member.
 	unroutedAt time.Time

@@ -47,7 +47,7 @@ type selector struct {
 	horizon    time.Time
 	// withheldAt is the last time at which the preferred member was found with an overdue call.
 	withheldAt time.Time
-	// ownLag is the lowest probeLag in the pool, and so the time for which the client itself waits for a core.
+	// ownLag is the lowest probeLag in the pool, and so the time for which the client itself, or every member, waits for a core. No faulty member can raise it.
 	ownLag      time.Duration
 	delayBuffer []time.Duration
 }
@@ -101,14 +101,19 @@ func (r *Router) isLagging(e *Endpoint, now time.Time) bool {
 	return now.Sub(arrivedAt) > max(wholePoolAge, 2*r.usualLatency, 2*r.overdueAge)
 }
 
-// combineReports sets overdueAge and horizon.
+// combineReports draws the conclusions that need the whole pool.
 func (r *Router) combineReports(now time.Time) {
 	delays := r.delayBuffer[:0]
-	r.ownLag = maxBackoff
-	for _, e := range r.ranking {
-		r.ownLag = min(r.ownLag, e.probeLag)
+	r.ownLag = 0
+	for i, e := range r.ranking {
+		if lag := r.getProbeLag(e, now); i == 0 || lag < r.ownLag {
+			r.ownLag = lag
+		}
 		delays = append(delays, r.getExpectedDelay(e, now))
 		r.horizon = selectLaterTime(r.horizon, e.stream.report.horizon)
+	}
+	if r.GetOwnDelay() > 0 {
+		r.window.MarkOverloaded(max(r.usualLatency, r.GetOwnDelay()), now)
 	}
 	slices.Sort(delays)
 	if len(delays) > 0 {

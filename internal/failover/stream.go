@@ -19,8 +19,8 @@ const (
 	// to maxHoldTime. They then share a message and a QC, whose verification is most of the cost of a lone call.
 	heldCallCount = 16
 	maxHoldTime   = 200 * time.Millisecond
-	// A client with fewer recent calls than minHoldingCallCount would gain nothing by that.
-	minHoldingCallCount = 3
+	// A client with fewer recent calls than busyClientCallCount would gain nothing by that.
+	busyClientCallCount = 3
 )
 
 var (
@@ -62,7 +62,7 @@ func (r *Router) enqueue(s *Stream, a *Attempt, now time.Time) {
 		s.unanswered.add(a)
 	}
 	s.heldUntil = s.sentAt.Add(r.getHoldTime(s))
-	if a.call.isUrgent || r.callRate.countRecent(now) < minHoldingCallCount || len(s.queue) >= heldCallCount || s.heldUntil.Before(now) {
+	if a.call.isUrgent || r.callRate.countRecent(now) < busyClientCallCount || len(s.queue) >= heldCallCount || s.heldUntil.Before(now) {
 		s.heldUntil = now
 	}
 	r.scheduleTick(s.releaseQueue(now), now)
@@ -76,12 +76,7 @@ func (r *Router) getHoldTime(s *Stream) time.Duration {
 	return r.getOwnHoldTime()
 }
 
-func (r *Router) getOwnHoldTime() time.Duration {
-	if r.ownLag < minProbeTimeout {
-		return 0
-	}
-	return min(4*r.ownLag, maxHoldTime)
-}
+func (r *Router) getOwnHoldTime() time.Duration { return min(r.GetOwnDelay(), maxHoldTime) }
 
 // releaseQueue wakes the sender if the queue has been held for long enough, and otherwise returns when that will be.
 func (s *Stream) releaseQueue(now time.Time) (dueAt time.Time) {

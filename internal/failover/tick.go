@@ -82,8 +82,12 @@ func (r *Router) Tick(now time.Time) {
 	r.MaintainPool(now)
 	dueAt = selectEarlierTime(dueAt, r.checkLiveness(now))
 	r.rankMembers(now)
-	for _, e := range r.ranking {
-		dueAt = selectEarlierTime(dueAt, e.stream.releaseQueue(now))
+	for _, e := range r.endpoints {
+		if e.stream != nil {
+			dueAt = selectEarlierTime(dueAt, e.stream.releaseQueue(now))
+		} else if e.isPooled && now.Before(e.retryAt) {
+			dueAt = selectEarlierTime(dueAt, e.retryAt)
+		}
 	}
 	pause, servedPrincipals := minTickPause+min(r.usualLatency/tickPauseDivisor, timelyLatency/2), []string(nil)
 	for principal, calls := range r.lateCalls.backlogs.All() {

@@ -9,6 +9,13 @@ const maxActiveCallCount = 2048
 // minBacklogCallCount calls that have waited may be active at any latency, so that new calls do not starve them.
 const minBacklogCallCount = 64
 
+// While its whole pool answers late, a client has as many calls active as have succeeded in the last overloadLatency, and at least minActiveCallCount.
+// The queues of a thousand clients then add up to about that latency. Otherwise every call would time out in them.
+const (
+	overloadLatency    = 500 * time.Millisecond
+	minActiveCallCount = 4
+)
+
 // Window admits submissions. Without it, an overloaded client would copy its
 // whole backlog to another member at each failover. A new call takes any free slot. The calls
 // that wait get only as many as keep the council's queue short, so that latency is normal soon after an overload, whatever the backlog.
@@ -21,6 +28,38 @@ type Window struct {
 	backlogCount int
 	// reservedCount is the number of slots that only new calls may take.
 	reservedCount float64
+
+	// hasOverloadBacklog reports that calls have waited since an overload. Many clients may have such a backlog, so minBacklogCallCount does not apply.
+	hasOverloadBacklog bool
+	// overloadedUntil ends the lower limit of an overload.
+	overloadedUntil time.Time
+	// Until then, a call gets no slot within minRemainingTime of its deadline.
+	minRemainingTime time.Duration
+	// The counts are those of the successes in the period of overloadLatency from periodStart, and in the one before.
+	periodStart                        time.Time
+	successCount, previousSuccessCount int
+}
+
+// MarkOverloaded reports that the whole pool answers late, and that calls take about latency.
+func (w *Window) MarkOverloaded(latency time.Duration, now time.Time) {
+	w.overloadedUntil, w.minRemainingTime = now.Add(overloadLatency/2), min(2*latency, 2*overloadLatency)
+}
+
+// updateLimit returns the number of slots.
+func (w *Window) updateLimit(now time.Time) int {
+	switch age := now.Sub(w.periodStart); {
+	case age >= 2*overloadLatency:
+		w.periodStart, w.successCount, w.previousSuccessCount = now, 0, 0
+	case age >= overloadLatency:
+		w.periodStart, w.successCount, w.previousSuccessCount = w.periodStart.Add(overloadLatency), 0, w.successCount
+	}
+	if !now.Before(w.overloadedUntil) {
+		w.hasOverloadBacklog = w.hasOverloadBacklog && w.waiting.backlogs.Len() > 0
+		return maxActiveCallCount
+	}
+	limit := min(max(w.successCount, w.previousSuccessCount, minActiveCallCount), maxActiveCallCount)
+	w.hasOverloadBacklog, w.reservedCount = true, float64(maxActiveCallCount-limit)
+	return limit
 }
 
 // CountActive returns the number of calls that hold a slot.
@@ -43,14 +82,21 @@ func (w *Window) Release(call *Call, now time.Time) {
 	}
 	// The oldest calls may be about to time out. If each passed its slot to the next, the window would limit nothing.
 	selectCall := getLastCall
+	w.updateLimit(now)
 	if hasSucceeded := call.growthFactor > 0; hasSucceeded {
-		selectCall = getFirstCall
+		w.successCount++
+		if !now.Before(w.overloadedUntil) {
+			selectCall = getFirstCall
+		}
 		w.reservedCount = min(max(w.reservedCount+1-call.growthFactor, 0), maxActiveCallCount)
 	}
 	for w.hasRoomForBacklog() {
 		next := w.waiting.pop(selectCall)
 		if next == nil {
 			return
+		}
+		if w.isTooLate(next, now) {
+			continue
 		}
 		w.admit(next)
 		w.backlogCount++
@@ -60,13 +106,25 @@ func (w *Window) Release(call *Call, now time.Time) {
 }
 
 func (w *Window) hasRoomForBacklog() bool {
-	freeCount := maxActiveCallCount - w.CountActive()
-	return freeCount > int(w.reservedCount) || freeCount > 0 && w.backlogCount < minBacklogCallCount
+	freeCount, minCount := maxActiveCallCount-w.CountActive(), minBacklogCallCount
+	if w.hasOverloadBacklog {
+		minCount = 1
+	}
+	return freeCount > int(w.reservedCount) || freeCount > 0 && w.backlogCount < minCount
 }
 
-// Acquire gives call a slot, or else queues it and reports false. Release wakes a queued call when it gets one.
+// isTooLate reports that call would probably time out in the overload, after it had used the capacity of one that would not.
+func (w *Window) isTooLate(call *Call, now time.Time) bool {
+	return now.Before(w.overloadedUntil) && !call.deadline.IsZero() && call.deadline.Sub(now) < w.minRemainingTime
+}
+
+// Acquire gives call a slot, or else reports false. Release wakes the call when it gets one, unless it is too near its deadline.
 func (w *Window) Acquire(call *Call) bool {
-	if !w.admits(call.principal, maxActiveCallCount) {
+	limit := w.updateLimit(call.startedAt)
+	if w.isTooLate(call, call.startedAt) {
+		return false
+	}
+	if !w.admits(call.principal, limit) {
 		w.waiting.push(call)
 		return false
 	}

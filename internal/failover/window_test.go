@@ -42,3 +42,36 @@ func TestWindowAdmitsOldestCallAfterSuccessAndNewestAfterFailure(t *testing.T) {
 	w.Release(active[1], testTime)
 	require.Equal(t, "hasSlot of the newest call", waiting[len(waiting)-1].hasSlot, true)
 }
+
+func TestWindowFollowsTheSuccessesInAnOverload(t *testing.T) {
+	const successCount = 20
+	var w Window
+	startCalls := func(count int, now time.Time) (calls []*Call) {
+		for range count {
+			calls = append(calls, new(NewSubmission(new(testCaller), "engineer", 1, 1, now)))
+			w.Acquire(calls[len(calls)-1])
+		}
+		return calls
+	}
+	for _, call := range startCalls(successCount, testTime) {
+		call.growthFactor = 1
+		w.Release(call, testTime)
+	}
+	w.MarkOverloaded(overloadLatency, testTime)
+	late := NewSubmission(new(testCaller), "engineer", 1, 1, testTime)
+	late.SetDeadline(testTime.Add(overloadLatency))
+	require.Equal(t, "a slot for a call near its deadline", w.Acquire(&late), false)
+	calls := startCalls(2*successCount, testTime)
+	require.Equal(t, "active calls in the overload", w.CountActive(), successCount)
+
+	calls[0].growthFactor = 1
+	w.Release(calls[0], testTime)
+	require.Equal(t, "the newest call has the slot", calls[len(calls)-1].hasSlot, true)
+
+	for _, call := range calls {
+		w.StopWaiting(call)
+		w.Release(call, testTime)
+	}
+	startCalls(2*successCount, testTime.Add(maxBackoff))
+	require.Equal(t, "active calls after the overload", w.CountActive(), 2*successCount)
+}

@@ -80,8 +80,12 @@ func (l *memberLink) SendPing() {
 	l.exchangeMessages(0, func(isAnswered bool) { c.router.FinishPing(l.route, isAnswered, c.run.getTime()) })
 }
 
-// CloseIfSilent implements failover.Connection.
-func (*memberLink) CloseIfSilent(time.Duration) bool { return true }
+// ReplaceIfSilent implements failover.Connection. Only the end of its member's process silences a simulated connection for good.
+func (l *memberLink) ReplaceIfSilent(time.Duration) {
+	if s := l.stream; s != nil && s.server != nil && s.server.port.hasEnded() {
+		l.client.run.scheduleAfter(2*l.delay, s.fail)
+	}
+}
 
 // DialEarly implements failover.Connection. Only reads need it.
 func (*memberLink) DialEarly() {}

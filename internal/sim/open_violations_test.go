@@ -3,8 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -18,10 +16,7 @@ type openViolation struct {
 	reason string
 }
 
-var (
-	slowRecovery       = openViolation{ClassStability, "3s later the bound is 250ms"}
-	waitUnderOneLeader = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
-)
+var slowRecovery = openViolation{ClassStability, "3s later the bound is 250ms"}
 
 // expectFailureAtSomeSeed is an expected failure of check. Any change to the members'
 // messages changes every run, so it tries consecutive seeds from firstSeed until one fails.
@@ -66,19 +61,6 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 		r.addFinalScores()
 		return expected.findIn(&r.outcome)
 	})
-}
-
-// Each file is a strategy that breaks a bound. Once it is fixed, move it to testdata/strategies.
-func TestOpenViolations(t *testing.T) {
-	t.Parallel()
-	for name, expected := range map[string]openViolation{
-		"withheld-call-after-a-stall": waitUnderOneLeader,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			expectViolation(t, expected, must(ParseStrategy(must(os.ReadFile(filepath.Join("testdata/open-violations", name+".json"))))), nil)
-		})
-	}
 }
 
 // The load of TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader.
