@@ -21,7 +21,7 @@ var acceptanceDescriptions = map[RequestKind]string{
 }
 
 // citationNouns name the request that a policy has denied, which a reader would otherwise take for the cited one.
-var citationNouns = map[RequestKind]string{RequestReview: "review", RequestRedeem: "redemption", RequestRevoke: "revocation"}
+var citationNouns = map[RequestKind]string{RequestReview: "review", RequestRedeem: "redemption", RequestRevoke: "revocation", RequestAcknowledge: "acknowledgment"}
 
 // DescribeReason returns a lower-case sentence that explains the outcome of an entry with a request.
 func (e *Entry) DescribeReason() string {

@@ -20,7 +20,7 @@ func (s service) ListUnacknowledged(ctx context.Context, message *bulwarkv1.List
 	release()
 	var indexes []uint64
 	for i := 0; i < len(uses) && len(indexes) <= maxPageLength; i++ {
-		isReadable := uses[i].Principal == caller.Name
+		isReadable := uses[i].GetPrincipal() == caller.Name
 		if !isReadable && uses[i].HasAcknowledgingRole(caller.Principal) {
 			if isReadable, err = s.mayReadBreakGlassUse(ctx, caller, uses[i].Index); err != nil {
 				return nil, err

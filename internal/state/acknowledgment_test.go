@@ -1,7 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +53,25 @@ func TestOneOtherEligiblePrincipalAcknowledgesBreakGlass(t *testing.T) {
 	h.submit("boss", newAcknowledgment(h.submit("dee", markBreakGlass(newAction("push", "pump/1")), certificate.ReasonBreakGlass)), certificate.ReasonNotReviewer)
 }
 
+func TestAcknowledgmentObeysTheForbidsOnReviews(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(acknowledgmentPolicy+`
+@id("separation") forbid (principal, action == Action::"approval.review", resource == Resource::"rtu/2")
+when { principal.name != "lead" && Request::"current".requester.name == "dee" && context.percent == 20 };`))
+	for _, request := range []certificate.Request{newAction("push", "rtu/2"), newFleet("push", "rtu/1", "rtu/2")} {
+		request.Context = newAction("", "").Context
+		used := h.submit("dee", markBreakGlass(request), certificate.ReasonBreakGlass)
+		h.restoreCurrent()
+		h.voter = h.restore()
+		for _, excluded := range []string{"boss", "admin-0"} {
+			denial := h.submit(excluded, newAcknowledgment(used), certificate.ReasonForbidden).Decision
+			require.Equal(t, "the policy and the related index", fmt.Sprint(denial.PolicyIDs, denial.RelatedIndex), fmt.Sprint([]string{"separation"}, used.index))
+		}
+		h.submit("lead", newAcknowledgment(used), permitted)
+	}
+	h.submit("boss", newAcknowledgment(h.submit("dee", markBreakGlass(newAction("push", "rtu/1")), certificate.ReasonBreakGlass)), permitted)
+}
+
 func TestOverdueUseCanBeAcknowledgedUntilThePeriodEnds(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, setPolicy(acknowledgmentPolicy))
@@ -59,29 +80,33 @@ func TestOverdueUseCanBeAcknowledgedUntilThePeriodEnds(t *testing.T) {
 	end := uses[0].Time.Add(certificate.AcknowledgmentPeriod)
 	h.submitAt(end-1, "boss", newAcknowledgment(uses[0]), permitted)
 	h.submitAt(end, "boss", newAcknowledgment(uses[1]), nothingToAcknowledge)
-	require.Equal(t, "the row count", h.leader.Directory().unacknowledged.countRows(), 0)
+	require.Equal(t, "the row count", h.leader.Directory().unacknowledged[smallUses].countRows(), 0)
 }
 
 func TestFloodOfBreakGlassDisplacesOnlyItsOwnUses(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, setPolicy(acknowledgmentPolicy), putPrincipal("de", "responder"))
-	request := markBreakGlass(newAction("push", "rtu/1"))
-	other, oldest := h.submit("de", request, certificate.ReasonBreakGlass), h.submit("dee", request, certificate.ReasonBreakGlass)
-	var flood []*result
-	for len(flood) < maxPrincipalUnacknowledgedCount {
-		var inputs []*Input
-		for range 128 {
-			inputs = append(inputs, h.sign("dee", request))
+	for size, padding := range [...]int{smallUses: 0, largeUses: maxSmallUseSize} {
+		h := newHarness(t, setPolicy(acknowledgmentPolicy), putPrincipal("de", "responder"))
+		request, limit := markBreakGlass(newAction("push", "rtu/1")), unacknowledgedLimits[size].principalCount
+		request.Context = require.Value(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", padding)}))
+		other, oldest := h.submit("de", request, certificate.ReasonBreakGlass), h.submit("dee", request, certificate.ReasonBreakGlass)
+		var flood []*result
+		for len(flood) < limit {
+			var inputs []*Input
+			for range 64 {
+				inputs = append(inputs, h.sign("dee", request))
+			}
+			flood = append(flood, h.commit(blockInterval, inputs...)...)
 		}
-		flood = append(flood, h.commit(blockInterval, inputs...)...)
+		if slices.ContainsFunc(flood, func(used *result) bool { return !used.IsApproval() }) {
+			t.Error("a full table denied break-glass")
+		}
+		h.restoreCurrent()
+		require.Equal(t, "the row count", h.leader.Directory().unacknowledged[size].countRows(), limit+1)
+		h.submit("boss", newAcknowledgment(oldest), nothingToAcknowledge)
+		h.submit("boss", newAcknowledgment(flood[0]), permitted)
+		h.submit("boss", newAcknowledgment(other), permitted)
 	}
-	if slices.ContainsFunc(flood, func(used *result) bool { return !used.IsApproval() }) {
-		t.Error("a full table denied break-glass")
-	}
-	require.Equal(t, "the row count", h.leader.Directory().unacknowledged.countRows(), maxPrincipalUnacknowledgedCount+1)
-	h.submit("boss", newAcknowledgment(oldest), nothingToAcknowledge)
-	h.submit("boss", newAcknowledgment(flood[0]), permitted)
-	h.submit("boss", newAcknowledgment(other), permitted)
 }
 
 func TestEarlierRulesNeedNoAcknowledgment(t *testing.T) {

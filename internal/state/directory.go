@@ -44,8 +44,8 @@ type Directory struct {
 	quotas  table[[]certificate.Timestamp] // by quota key: when each used unit is free again
 	leases  table[lease]                   // by resource
 	freezes table[freeze]                  // by resource
-	// unacknowledged holds, by makePendingKey, the uses of break-glass that can still be acknowledged.
-	unacknowledged table[BreakGlassUse]
+	// unacknowledged holds, by size and makePendingKey, the uses of break-glass that can still be acknowledged.
+	unacknowledged [len(unacknowledgedLimits)]table[BreakGlassUse]
 	// proposers holds, by administrator, the time until which their governance requests are charged.
 	proposers table[struct{}]
 	// changed holds, by the keys of listSubjects, the index of the last governance change.

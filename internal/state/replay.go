@@ -199,7 +199,9 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 			e.recordUnnamedApprovers(pending, decision)
 		}
 		if decision.Acknowledgment != nil {
-			e.recordBreakGlassUse(request, decision.Acknowledgment)
+			if err := e.recordBreakGlassUse(input, decision.Acknowledgment); err != nil {
+				return err
+			}
 		}
 		if request.IsFleet() {
 			return e.applyFleetApproval(input, decision)

@@ -132,7 +132,7 @@ func (d *Directory) estimateDigestTime() time.Duration {
 	rowCount := d.registry.resources.Len() + d.registry.principals.Len() + d.registry.keyOwners.Len() +
 		d.pending.countRows() + d.uses.countRows() + d.quotas.countRows() + d.leases.countRows() + d.freezes.countRows() + d.changed.countRows() +
 		d.keyDeactivations.countRows() + d.pendingRevocations.countRows() + d.countLargeSubjects() + d.unnamedApprovers.countRows() + d.countSectionRows()
-	byteCount := d.registry.attributeSize + len(d.Policy().Text()) + d.getHeldRequestSize() + d.uploads.countRows()*certificate.PartSize
+	byteCount := d.registry.attributeSize + len(d.Policy().Text()) + d.getHeldRequestSize() + d.estimateUnacknowledgedSize() + d.uploads.countRows()*certificate.PartSize
 	duration := time.Duration(rowCount)*rowTime + time.Duration(byteCount)*byteTime
 	for _, found := range d.switchRecords.scan("") {
 		duration += found.value.estimateDigestTime()

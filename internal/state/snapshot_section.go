@@ -42,7 +42,8 @@ var snapshotSections = []snapshotSection{
 	discontinuityReportSection,
 	timeLagSection,
 	timeLagReportSection,
-	unacknowledgedSection,
+	newUnacknowledgedSection("unacknowledged_large", largeUses),
+	newUnacknowledgedSection("unacknowledged_small", smallUses),
 }
 
 // newTableSection returns the section whose body is table<V>.
