@@ -12,7 +12,8 @@ import (
 )
 
 // The council's time follows the members' monotonic clocks, which stop while their hosts are
-// suspended. It then expires approvals too late, so this file also checks them against wall clocks.
+// suspended. It then expires approvals too late, and a log that is ahead starts a later
+// use window too early, so this file also checks both against wall clocks.
 
 // maxBlockTimeError is how far the time of a block may be from that of the members who voted for it.
 const maxBlockTimeError = 3 * time.Second
@@ -20,6 +21,10 @@ const maxBlockTimeError = 3 * time.Second
 // ErrApprovalExpired means that the local clock and those of f + 1 members are past the expiry of an approval.
 // Unlike a denial it is not logged, and it ends if those clocks were wrong and are corrected.
 var ErrApprovalExpired = errors.New("the approval has expired by the clocks of this machine and of the members")
+
+// ErrApprovalNotStarted means that the log is ahead of the clocks, and that the local clock and those of f + 1
+// members are before the approval's NotBefore. It is not logged, and the approval stays unused.
+var ErrApprovalNotStarted = errors.New("the approval's use window has not started by the clocks of this machine and of the members")
 
 // clockReport holds the clocks of one member, as of the local time askedAt.
 type clockReport struct {
@@ -68,12 +73,18 @@ func (c *Client) CheckExpiry(ctx context.Context, approval *certificate.Entry) e
 }
 
 // findExpiry also reports whether a certified header shows that the council would deny a redemption.
-// It waits until f + 1 members agree either way, so that a faulty one among the nearest decides nothing.
 func (c *Client) findExpiry(ctx context.Context, approval *certificate.Entry) (isExpired, isCertified bool, _ error) {
 	if certificate.TimestampOf(c.options.Clock()).Sub(approval.ExpiresAt()) <= maxBlockTimeError || c.isReportedUnexpired(approval) {
 		return false, false, nil
 	}
-	type verdict struct{ isExpired, isCertified bool }
+	isPastExpiry := func(report clockReport) bool { return report.isPastExpiry(approval, time.Now()) }
+	return c.queryClocks(ctx, isPastExpiry, approval.ExpiresAt())
+}
+
+// queryClocks reports whether the members' clocks satisfy condition, and whether a certified header has reached logTime.
+// It waits until f + 1 members agree either way, so that a faulty one among the nearest decides nothing.
+func (c *Client) queryClocks(ctx context.Context, condition func(clockReport) bool, logTime certificate.Timestamp) (isSatisfied, isCertified bool, _ error) {
+	type verdict struct{ isSatisfied, isCertified bool }
 	verdicts, err := runConfirmedQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (verdict, claim, error) {
 		askedAt := time.Now()
 		response, err := c.callGetCouncil(ctx, e, c.Council())
@@ -84,14 +95,14 @@ func (c *Client) findExpiry(ctx context.Context, approval *certificate.Entry) (i
 		if err != nil {
 			return verdict{}, claimNothing, err
 		}
-		found := verdict{isExpired: newClockReport(askedAt, response).isPastExpiry(approval, time.Now())}
-		found.isCertified = header != nil && header.Header.Time >= approval.ExpiresAt() && c.verifier.VerifyHeader(header) == nil
-		return found, claim(fmt.Sprint("expired ", found.isExpired)), nil
+		found := verdict{isSatisfied: condition(newClockReport(askedAt, response))}
+		found.isCertified = header != nil && header.Header.Time >= logTime && c.verifier.VerifyHeader(header) == nil
+		return found, claim(fmt.Sprint("satisfied ", found.isSatisfied)), nil
 	})
 	if err != nil {
 		return false, false, err
 	}
-	return verdicts[0].isExpired, slices.ContainsFunc(verdicts, func(found verdict) bool { return found.isCertified }), nil
+	return verdicts[0].isSatisfied, slices.ContainsFunc(verdicts, func(found verdict) bool { return found.isCertified }), nil
 }
 
 // isReportedUnexpired reports whether approval is unexpired by the recent reports of f + 1 members.
@@ -117,15 +128,15 @@ func (c *Client) listRecentClockReports(now time.Time) (reports []clockReport) {
 	return reports
 }
 
-// checkRedemptionTime fails if the council could accept a redemption of an approval that has expired by the wall clocks.
+// checkRedemptionTime fails if the council could accept a redemption of an approval outside its use window by the wall clocks.
 func (c *Client) checkRedemptionTime(ctx context.Context, signer Signer, approval *certificate.Certificate, id certificate.RequestID) error {
 	entry, err := certificate.ParseEntry(approval.Entry)
 	if err != nil || !entry.IsApproval() {
 		return err
 	}
-	isExpired, isCertified, err := c.findExpiry(ctx, entry)
-	if !isExpired || isCertified { // auditors then see the denial
-		return err
+	refusal := c.checkUseWindow(ctx, entry)
+	if !errors.Is(refusal, ErrApprovalExpired) && !errors.Is(refusal, ErrApprovalNotStarted) {
+		return refusal
 	}
 	if id != (certificate.RequestID{}) {
 		// A retry of a logged redemption uses nothing, and must get the same answer.
@@ -134,5 +145,25 @@ func (c *Client) checkRedemptionTime(ctx context.Context, signer Signer, approva
 			return err
 		}
 	}
-	return fmt.Errorf("%w, so no redemption was sent; request a new one", ErrApprovalExpired)
+	return refusal
+}
+
+// checkUseWindow leaves a redemption that the council would deny to the council, so that auditors see the denial.
+func (c *Client) checkUseWindow(ctx context.Context, approval *certificate.Entry) error {
+	if start := approval.Request.NotBefore; start.Sub(certificate.TimestampOf(c.options.Clock())) > maxBlockTimeError {
+		// Without a lead of the log, the council's own check holds.
+		isEarlyUnderLead := func(report clockReport) bool {
+			return start.Sub(report.wall) > maxBlockTimeError && report.council.Sub(report.wall) > maxBlockTimeError
+		}
+		isEarly, _, err := c.queryClocks(ctx, isEarlyUnderLead, start)
+		if isEarly {
+			return fmt.Errorf("%w, so no redemption was sent; it starts at %s", ErrApprovalNotStarted, start.Time().Format(time.RFC3339))
+		}
+		return err
+	}
+	isExpired, isCertified, err := c.findExpiry(ctx, approval)
+	if isExpired && !isCertified {
+		return fmt.Errorf("%w, so no redemption was sent; request a new one", ErrApprovalExpired)
+	}
+	return err
 }

@@ -154,7 +154,7 @@ func (c *Client) SubmitEvidence(ctx context.Context, signer Signer, evidence *ce
 // Redeem uses an approval once. Of all redemptions, at most one has the outcome
 // certificate.OutcomeAccepted, besides one after each failure that leaves an attempt. A zero id is replaced by a new one; repeating an
 // id repeats its answer, so code that acts on an approval must not choose it.
-// It sends nothing after ErrApprovalExpired. Package enforce has the whole check.
+// It sends nothing after ErrApprovalExpired or ErrApprovalNotStarted. Package enforce has the whole check.
 func (c *Client) Redeem(ctx context.Context, signer Signer, approval *certificate.Certificate, id certificate.RequestID) (*Result, error) {
 	return c.RedeemResource(ctx, signer, approval, "", id)
 }

@@ -158,6 +158,9 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	if errors.Is(err, client.ErrApprovalExpired) {
 		return nil, &DeniedError{Reason: certificate.ReasonApprovalExpired}
 	}
+	if errors.Is(err, client.ErrApprovalNotStarted) {
+		return nil, &DeniedError{Reason: certificate.ReasonForbidden, NotBefore: entry.Request.NotBefore.Time()}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/enforce"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -88,6 +89,28 @@ func TestLaterUseWindowEndsByTheWallClocksAfterASuspension(t *testing.T) {
 		time.Sleep(suspension + 10*time.Second)
 		require.Equal(t, "the wall clock is past the expiry", time.Now().After(approval.Entry.ExpiresAt().Time()), true)
 		checkDenial(t, f.redeem(approval.Certificate), certificate.ReasonApprovalExpired)
+	})
+}
+
+func TestLaterUseWindowStartsByTheWallClocksWhileTheLogIsAhead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := apitest.NewOpening(20)
+		request.NotBefore = certificate.TimestampOf(time.Now().Add(5 * time.Minute))
+		approval := apitest.Submit(t, f.client, "eng-0000", request, certificate.OutcomeApproved).Certificate
+		logSize := f.LogSize()
+		checkDenial(t, f.redeem(approval), certificate.ReasonForbidden)
+		require.Equal(t, "the log size after a denial by the council", f.LogSize(), logSize+1)
+
+		f.LogLead.Store(int64(6 * time.Minute))
+		time.Sleep(5 * time.Second)
+		f.guard = f.newGuard(client.Options{})
+		err := f.redeem(approval)
+		if denied, ok := errors.AsType[*enforce.DeniedError](err); !ok || !denied.NotBefore.Equal(request.NotBefore.Time()) {
+			t.Errorf("before the start by the wall clocks, got %v, expected a denial that names it", err)
+		}
+		time.Sleep(5 * time.Minute)
+		f.guard = f.newGuard(client.Options{Clock: func() time.Time { return time.Now().Add(-time.Hour) }}) // a slow device alone delays nothing
+		require.NoError(t, f.redeem(approval))
 	})
 }
 

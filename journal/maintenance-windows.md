@@ -26,3 +26,6 @@ Refusing every delay without that annotation would be safer still, but would mak
 Any requester can now put an entry in a listing that released clients cannot parse, which would have stalled every released notifier. Members return such requests only to clients that ask for them, as they do fleets.
 
 An early redemption is `forbidden` without a policy ID, since released programs refuse an unknown reason and treat `approval_expired` as permanent.
+
+A log that is ahead of the clocks reaches the start early, and the first version let a device act then. The client now asks the members' wall clocks when its own is before the start, as it does for an expiry.
+It withholds the redemption only if they also report a lead, so an ordinary early one is still logged as a denial.

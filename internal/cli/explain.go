@@ -17,7 +17,7 @@ func (s *session) explainError(err error) error {
 	if errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.DeadlineExceeded) {
 		return &exitError{exitUnknown, err}
 	}
-	if errors.Is(err, client.ErrApprovalExpired) {
+	if errors.Is(err, client.ErrApprovalExpired) || errors.Is(err, client.ErrApprovalNotStarted) {
 		return &exitError{exitDenied, err}
 	}
 	refusal, ok := errors.AsType[*client.RefusalError](err)
