@@ -95,3 +95,7 @@ func NewRequestKey[Name string | []byte](principal Name, id RequestID) RequestKe
 }
 
 func (k RequestKey) String() string { return hex.EncodeToString(k[:]) }
+
+// ActivationTolerance is the time by which a request's ID may precede the activation of its key. It lets a client
+// whose clock is slightly behind use a new key at once, and delays the refusal of an unknown key by as much.
+const ActivationTolerance = 2 * time.Second

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -24,13 +26,41 @@ func (e *ProposalError) Error() string {
 // Submit is CheckProposal and then SubmitUnchecked.
 func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
 	err := c.CheckProposal(ctx, signer, request)
-	// A refusal of the check can end before the submission, as when the key is added, so no new proposal is signed after one.
-	// A retry or a review needs the answer of the submission, which alone is final.
-	isNewProposal := request.Kind == certificate.RequestGovernance && request.ID == certificate.RequestID{}
-	if err != nil && (isNewProposal || !errors.Is(err, ErrRefused)) {
+	// A refusal of the check can end before the submission, as when the key is added, so no new request is signed after one.
+	// A request with an ID may be a retry, and needs the answer of the submission, which alone is final.
+	hasID := request.ID != certificate.RequestID{}
+	if hasID && isKeyRefusal(err) {
+		if err = c.waitUntilKeyIsFinal(ctx, request.ID); err == nil {
+			err = c.CheckProposal(ctx, signer, request)
+		}
+	}
+	if err != nil && (!hasID || !errors.Is(err, ErrRefused)) {
 		return nil, err
 	}
 	return c.SubmitUnchecked(ctx, signer, request)
+}
+
+func isKeyRefusal(err error) bool {
+	return hasReason(err, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL) || hasReason(err, bulwarkv1.Reason_REASON_REVOKED) ||
+		hasReason(err, bulwarkv1.Reason_REASON_UNAUTHENTICATED)
+}
+
+// waitUntilKeyIsFinal returns once the log has passed the time up to which a key can become valid for id.
+func (c *Client) waitUntilKeyIsFinal(ctx context.Context, id certificate.RequestID) error {
+	const minPollInterval = 100 * time.Millisecond
+	for {
+		latest, err := c.GetLatestHeader(ctx)
+		if err != nil {
+			return err
+		}
+		remaining := id.Time().Add(certificate.ActivationTolerance).Sub(latest.Header.Time)
+		if remaining < 0 {
+			return nil
+		}
+		if err := wait.Sleep(ctx, max(remaining, minPollInterval)); err != nil {
+			return &UnknownOutcomeError{ID: id, Cause: err}
+		}
+	}
 }
 
 // CheckProposal returns a *ProposalError if request proposes or approves a change set under which a restriction

@@ -93,6 +93,49 @@ func TestProposalIsNotSignedAfterARefusalOfItsCheck(t *testing.T) {
 	}
 }
 
+func TestKeyThatBecomesActiveAfterARefusedCheckSubmitsNothingUnchecked(t *testing.T) {
+	for _, test := range []struct{ isReview, hasID bool }{{true, false}, {true, true}, {false, true}} {
+		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+			council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
+			c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), client.NewSigner("admin-1", apitest.NewSigner("unregistered"))
+			request := *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)}, ""))[0]
+			if test.isReview {
+				pending := require.Value(c.SubmitUnchecked(ctx, apitest.NewSigner("admin-0"), request)).Entry.Request
+				request = certificate.Request{Kind: certificate.RequestReview, Target: pending.AsTarget(), Approve: true}
+			}
+			if test.hasID {
+				request.ID = c.NewRequestID()
+			}
+			errs := make(chan error, 1)
+			go func() {
+				_, err := c.Submit(ctx, signer, request)
+				errs <- err
+			}()
+			time.Sleep(state.ActivationTolerance / 4)
+			keys := []certificate.PrincipalKey{require.Value(certificate.NewPrincipalKey(signer.Public()))}
+			council.Govern(certificate.Change{Kind: certificate.ChangeAddKeys, Name: "admin-1", Keys: keys})
+			logSize, err := council.LogSize(), <-errs
+			if _, isProblem := errors.AsType[*client.ProposalError](err); !isProblem && !errors.Is(err, client.ErrRefused) || council.LogSize() != logSize {
+				t.Errorf("%+v: got the error %v and %d more entries, expected a refusal or the problem, and none", test, err, council.LogSize()-logSize)
+			}
+		})
+	}
+}
+
+func TestRetryOfAProposalGetsItsAnswerAfterItsKeyIsRevoked(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), client.NewSigner("admin-1", apitest.NewSigner("second key"))
+		keys := []certificate.PrincipalKey{require.Value(certificate.NewPrincipalKey(signer.Public()))}
+		council.Govern(certificate.Change{Kind: certificate.ChangeAddKeys, Name: "admin-1", Keys: keys})
+		request := *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{newResourceChange("breaker", `{"zone": "a"}`)}, ""))[0]
+		request.ID = c.NewRequestID()
+		pending := require.Value(c.Submit(ctx, signer, request)).Entry.Request
+		require.Value(c.Review(ctx, apitest.NewSigner("admin-0"), pending, true, ""))
+		council.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: "admin-1", Keys: keys})
+		require.Equal(t, "the outcome of the retry", require.Value(c.Submit(ctx, signer, request)).Entry.Decision.Outcome, certificate.OutcomeAccepted)
+	})
+}
+
 func TestSelfSignedProposalThatHidesAnAttributeIsNotAccepted(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))

@@ -5,9 +5,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could give a wrong answer
 
-- Members check only the roles of an acknowledgment. A colleague whom a forbid on `approval.review` excludes can get the digest from the requester and sign one with the Go client, and nobody else can then. This is from reading.
-- While the log is ahead of the clocks, a later use window and a period start early by that lead, and no device compares the start with its own clock. This is from reading.
-- `Submit` of a review, or of a proposal with its own ID, goes on without `CheckProposal` if members refuse the key for that check, and succeeds if the key becomes active within 2 s. `Review` and a new proposal do not.
+- While the log is ahead of the clocks, a period starts early by that lead. This is from reading.
 
 ## Could make stored data unreadable
 

@@ -12,9 +12,8 @@ import (
 // From Rules5 a key is therefore valid only for IDs from ActivationTolerance before its last activation on, and
 // a member refuses a request for its key only when no later activation could make it valid (GetRefusalTime).
 
-// ActivationTolerance is the time by which a request's ID may precede the activation of its key. It lets a client
-// whose clock is slightly behind use a new key at once, and delays the refusal of an unknown key by as much.
-const ActivationTolerance = 2 * time.Second
+// ActivationTolerance is certificate.ActivationTolerance.
+const ActivationTolerance = certificate.ActivationTolerance
 
 var keyActivationSection = newTableSection("key_activations", func(d *Directory) *table[certificate.Timestamp] { return &d.keyActivations },
 	writeTimestamp, readTimestamp)
