@@ -18,6 +18,7 @@ Three of these have one shape. Up to f honest members cannot go on, and the othe
 | Manifests of later cuts took the room of the one that the next block needed. It was found by reading. | A stall until the commit timeout | The next cut's manifest needs no room. |
 | A leader sent 48 cuts ahead, which kept the window full. | Waits of 2.5 s | It owes the commit QC of a cut beyond the window. That strategy's longest wait is under 1 s. |
 | Origins kept their manifests from one member. It fetched their QCs for one cut at a time, and each cut was committed and dropped before they came. | **A correct leader was replaced.** | The member fetches for all cuts at once, and keeps a cut for 12 blocks after its commit. The leader keeps replaced QCs, and batches do not use up its budget for them. |
+| A leader kept one QC from a member, which then accepted no cut and freed no manifest. Its lanes filled, and it acknowledged nothing. | **Censorship without a bound**, since honest origins got no QC and no timer started | Each entry of a committed cut that the member can check frees its lane. The longest wait is 412 ms. |
 | Each of ten members sent forged inline inputs whenever its penalty ended, and every member verified 64 of each. | A p99 of 159 ms, against 72 without them | The leader closes the inline path to a forger, and a group's first chunk has 8 signatures. The p99 is 83 ms. Each change was not measured alone. |
 
 Asking for the commit QC of an excess cut at once, with a timeout that is shorter by d, did not shorten any wait of the search's findings, and was dropped.

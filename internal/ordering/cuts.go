@@ -163,15 +163,18 @@ func (o *Orderer) acceptCuts() {
 // isBacked reports that each new entry is a manifest that this member has acknowledged, or holds a QC for. A
 // leader could otherwise invent a manifest for an honest origin, or name one whose batches nobody has.
 func (o *Orderer) isBacked(held *heldCut) bool {
-	return !slices.ContainsFunc(held.message.Entries, func(entry wire.Entry) bool { return !o.isEntryBacked(entry) })
+	return !slices.ContainsFunc(held.message.Entries, func(entry wire.Entry) bool { return !o.isEntryBacked(held, entry) })
 }
 
-func (o *Orderer) isEntryBacked(entry wire.Entry) bool {
+func (o *Orderer) isEntryBacked(held *heldCut, entry wire.Entry) bool {
 	origin := o.view.laneByID[entry.Origin]
 	if origin == nil {
 		return false
 	}
 	if entry.Sequence <= o.view.cuts.findEntry(entry.Origin).Sequence { // acceptCut reports a difference
+		return true
+	}
+	if entry.Sequence < origin.committedSequence && held.message.Height <= o.core.Tip().Height { // a backed manifest has replaced it
 		return true
 	}
 	manifest := origin.findManifest(entry)
@@ -196,12 +199,13 @@ func (o *Orderer) acceptCut(held *heldCut) {
 	held.isAccepted, cuts.accepted = true, held
 }
 
-// dropCommittedCuts keeps the cut of the last committed block, and those that the member has yet to accept.
+// dropCommittedCuts keeps the cut of the last committed block, and those that the member has yet to accept. Each backed entry frees its
+// lane even if the cut is not accepted. A leader could otherwise withhold one QC from a member, until its full lanes stop its acknowledgements.
 func (o *Orderer) dropCommittedCuts() {
 	cuts, tipHeight, lowestHeight := &o.view.cuts, o.core.Tip().Height, o.getLowestHeight()
 	var lastCommitted *heldCut
 	for height, held := range cuts.held {
-		if height <= tipHeight && held.isAccepted && (lastCommitted == nil || height > lastCommitted.message.Height) {
+		if height <= tipHeight && (lastCommitted == nil || height > lastCommitted.message.Height) {
 			lastCommitted = held
 		}
 		if height < lowestHeight {
@@ -212,7 +216,9 @@ func (o *Orderer) dropCommittedCuts() {
 		return
 	}
 	for _, entry := range lastCommitted.message.Entries {
-		o.view.laneByID[entry.Origin].release(entry)
+		if o.isEntryBacked(lastCommitted, entry) {
+			o.view.laneByID[entry.Origin].release(entry)
+		}
 	}
 }
 

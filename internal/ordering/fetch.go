@@ -80,7 +80,7 @@ func (o *Orderer) fetchManifests(held *heldCut) {
 	for _, entry := range held.message.Entries {
 		// An entry that several cuts repeat is requested for the first.
 		isRepeated := previous != nil && findEntry(previous.message, entry.Origin) == entry
-		if o.view.laneByID[entry.Origin] != nil && !isRepeated && !o.isEntryBacked(entry) {
+		if o.view.laneByID[entry.Origin] != nil && !isRepeated && !o.isEntryBacked(held, entry) {
 			missing = append(missing, entry)
 		}
 	}

@@ -262,3 +262,17 @@ func TestLeaderSendsTheQCOfAReplacedManifestBesideManyBatches(t *testing.T) {
 	h.deliver(3, &wire.ManifestRequest{Entry: entries[0]})
 	require.Equal(t, "the QCs sent", len(takeSent[*wire.ManifestQC](h, 3)), 1)
 }
+
+// The leader keeps the QC of origin 3 from this member, which so accepts no cut.
+func TestMemberThatAcceptsNoCutStillAcknowledgesManifests(t *testing.T) {
+	h := startFollower(t)
+	batch, withheld := h.makeBatch(3, 1, h.makeInputs(1))
+	for sequence := uint64(1); sequence <= 2*maxHeldManifestCount; sequence++ {
+		h.clock += minBatchInterval
+		h.sendCut(h.spread(2, sequence, h.makeInputs(1)), withheld.GetEntry())
+		h.deliver(2, &withheld.Manifest, batch)
+		h.commit(h.cutHeight)
+	}
+	require.Equal(t, "the accepted height", h.view.cuts.getAcceptedHeight(), 1)
+	require.Equal(t, "the acknowledgements", len(takeSent[*wire.Ack](h, 2)), 2*maxHeldManifestCount)
+}
