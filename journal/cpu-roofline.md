@@ -106,3 +106,11 @@ A random coefficient with 13 to 16 nonzero digits, spread over 250 bits, has abo
 | Delayed acknowledgements | At most a sixth of the packets. Not built. |
 | A table for the active segment's fingerprints, which a lookup scans | The scan was 0.8% of a member after 150 s of an incident. Building the table would cost every member about a fifth of that. Not built. |
 | Fewer blocks | It is the only large item left, and [costs latency](block-interval.md#after-bundles): 2.4 cores for 3 ms. |
+
+## Against the targets
+
+[The manual](../docs/performance.md) has the figures of `7e818df3`, which has the new request path and client. It misses 12 cores by about 2.4, at a p99 no higher than the fourth release's. Its cores are within the noise of that release's.
+With redemptions the WAN's p99 is 1.4 to 1.8 times that without them, where the target is 1.25.
+
+At 5,000 actions a second, 7 to 9% of the requests timed out. That is worse than the table of the threads, whose commit `da0dd26b` had the earlier client and allowed a busy principal more of a block.
+The waits grew from the first second, the median stayed near 200 ms, and hardly a redemption failed. That fits the busiest principal being served at half of its 650 requests a second, but the failures were not traced.
