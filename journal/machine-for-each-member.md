@@ -7,8 +7,9 @@ One machine of 32 cores is saturated by 31 members, their clients and a flood, s
 1. Which of the new request path's failures on one saturated machine remain with a machine for each member, and what limits capacity?
 2. Once those are repaired, which design is better overall, in three alternating runs of each scenario?
 3. Does the procedure for 1,000 machines work on about 100, and do separate clients turn a failover into a storm?
+4. Have the fixes that followed the choice stopped the wrong view changes, and what are the chosen design's figures?
 
-The smallest cluster for the first two has 31 member machines of 2 cores and one load machine of 4 cores at each site.
+The smallest cluster for a comparison has 31 member machines of 2 cores and one load machine of 4 cores at each site.
 
 The third has two steps. First, 51 machines show whether a real partition, a real power loss, a log of 7 million entries and the auditors work together at the full rate, which two cores cannot show.
 
@@ -47,6 +48,50 @@ These are single runs of `b1c0ba60`, and of the new path as `experiments/request
 - In `overload-light` each load machine used 3.4 of its 4 cores, against 1.3 with gateways, at only 1.2 submissions a request. So the clients' own CPU time is part of that collapse.
 - In `withhold-slow-colluders-light`, withholding members answered most of the calls that took over 2 s, through all 10 s of the fault. Light clients did not leave them.
 - The 50 bulk catch-ups in `relays-colluders` were all of the ten attackers, whose own flood starves them.
+
+## The runs for the choice
+
+Three councils ran at the same time on 108 machines, and the builds alternated on each. A cell has one run of each council. The earlier design is `01a4c0c2`.
+A dash is a run that I lost, because 7 s of setup time was too short for 200 light clients on one machine. On one council the repeated requests of `leader-site-frozen-light` also missed their timeout of 1.5 s, with both designs. No other check failed.
+
+| Scenario | Measure | Earlier design | New path, `9af4fe62` |
+|---|---|---|---|
+| `steady` | p50 | 85, 90, 88 | 78, 75, 75 |
+| | p99 | 140, 239, 235 | 180, 198, 186 |
+| | Cores of all members | 10.3, 10.1, 10.3 | 10.7, 11.2, 10.8 |
+| `steady --redeem 0.9` | p50 | 110, 105, 149 | 118, 105, 106 |
+| | p99 | 223, 237, 454 | 336, 360, 305 |
+| | Cores of all members | 13.6, 14.2, 13.1 | 15.3, 15.6, 15.4 |
+| | View changes | 0, 1, 0 | 0, 1, 0 |
+| `leader-site-frozen` | Longest wait | 435, 420, 437 | 515, 492, 406 |
+| `leader-site-frozen-light` | Longest wait | 556, 873, – | –, 544, 518 |
+| `leader-site-frozen-peak` | Longest wait | 1,289, 1,183, 1,153 | 730, 682, 940 |
+| `withhold-slow-colluders` | Longest wait | 1,769, 2,184, 1,164 | 1,207, 1,122, 1,312 |
+| `ten-mute-colluders` | Longest wait | 6,356, 5,141, 4,841 | 3,389, 3,359, 3,370 |
+| | View changes | 10, 11, 11 | 10, 10, 10 |
+| `ten-leaders-mute-light` | Longest wait | 5,391, 5,242, – | –, 3,802, 3,421 |
+| | View changes | 11, 12, – | –, 12, 11 |
+
+The other scenarios alternated with `e7e11faa`. The last column ran 20 minutes later on the same machines, without alternation. Between the two, large cuts began to go through relays, and the cap on inline requests rose.
+
+| Scenario | Measure | Earlier design | New path, `e7e11faa` | `9af4fe62` |
+|---|---|---|---|---|
+| `overload` | Certificates a second | 15,452, 14,097, 8,728 | 22,250, 21,875, 18,493 | 17,362, 19,865, 15,908 |
+| `overload-light` | Certificates a second | 1,165, 972, 1,731 | 8,211, 8,412, 9,487 | 9,788, 9,502, 7,607 |
+| | View changes | 6, 5, 3 | 5, 2, 2 | 5, 2, 3 |
+| `steps` | Highest rate within a p99 of 250 ms | 18,000, 12,000, 6,000 | 2,000, 9,000, 2,000 | 6,000, 6,000, 2,000 |
+| | p99 at 9,000 | 272, 193, 580 | 262, 245, 323 | 431, 345, 610 |
+| | Certificates a second at 22,000 | 20,074, 19,238, 9,599 | 20,789, 19,017, 18,287 | 17,005, 18,600, 17,584 |
+| `censor-colluders` | Longest wait | 948, 1,058, 1,001 | 1,120, 1,076, 1,609 | 2,336, 1,943, 1,361 |
+| | View changes | 1, 1, 1 | 1, 3, 2 | 5, 2, 3 |
+| `relays-colluders` | Longest wait | 2,621, 461 calls failed, 252 failed | 2,885, 1,938, 2 failed | 1,922, 1,542, 2,365 |
+| | View changes | 0, 8, 8 | 0, 0, 0 | 0, 0, 0 |
+| `withhold-slow-colluders-light` | Longest wait | 30 calls failed, –, 7 failed | –, –, 2,842 | 3,342, 2,494, 7 failed |
+| | View changes | 10, –, 11 | –, –, 3 | 6, 4, 3 |
+| `steady --redeem 0.9` | p50 | | 172, 155, 164 | 118, 105, 106 |
+
+The new path is better in overloads and in every attack but `censor-colluders`. The earlier design uses fewer cores, and on two of three councils had a lower p99 with redemptions and reached a higher rate within 250 ms.
+The relayed cuts lowered the median with redemptions by a third. They may have cost capacity and waits beside a censor, but those runs did not alternate.
 
 ## The large run as a scenario
 
