@@ -126,3 +126,59 @@ The run found four faults of the lab:
 - The ten members equivocated while they flooded, and [the guarantee of evidence](../docs/protocol.md#evidence) leaves out the statements of a peer that is being ignored or has 512 unsettled ones waiting.
   The scenario's test missed a conviction in 5 of 20 runs with the earlier design, and in 2 of 12 with a pause of 1.2 s after the flood. On an idle council of four, that pause gave no conviction in 1 of 10 runs.
   The kind of flood depends on the second of the clock, so I suspect the votes for future heights, but did not isolate them. `incident` now has no equivocation, and `ten-members-equivocate` checks it without a flood.
+
+### 101 machines
+
+This was one run of `05a400f7`, with 31 members of 4 cores, 55 load machines and 15 auditors. Fifty load machines had one core for 18 requesters and 18 devices.
+No check failed, every call was checked against a log of 8,065,582 entries, and none of 2,163 audit commands failed on the side with a quorum. **The run missed all of its targets.**
+
+One load machine was saturated throughout, with 26% of its core stolen. So the last column has the usual range of the other machines' longest waits, read from their list, without those at `north` until 130 s.
+
+| Seconds | Event | p50 | Failed requests | Connections accepted a second | Submissions a request | Longest wait of a typical machine, s |
+|---|---|---|---|---|---|---|
+| 0 to 20 | 300 a second | 65 | 0 | 241 | 1.02 | |
+| 20 to 30 | 1,000 a second | 70 | 0 | 167 | 1.01 | |
+| 30 to 50 | 2,000 a second | 107 | 0 | 473 | 1.14 | 0.4 to 0.6 |
+| 50 to 80 | `north` is cut off | 200 | 2,389 | 340 | 1.22 | 0.5 to 1.4 |
+| 80 to 110 | It is back | 238 | 20 | 853 | 1.41 | 0.9 to 1.2 |
+| 110 to 130 | `east` has no power | 226 | 18 | 245 | 1.15 | 0.5 to 0.9 |
+| 130 to 150 | It is back | 175 | 10 | 632 | 1.19 | 1.0 to 1.4, until 210 s |
+| 150 to 210 | Member 30 catches up | 112 | 4 | 278 | 1.07 | |
+| 210 to 225 | Ten members lie | 500 | 21 | 739 | 1.51 | 4 to 7 |
+| 225 to 250 | Ten principals flood too | 741 | 44 | 660 | 1.09 | 14 to 19 |
+
+- **Three correct leaders were replaced,** at 33, 103 and 156 s, each because "a certified manifest is in no cut". The busiest machine's tunnel and kernel used 1.0 to 1.2 cores, which is more than the tunnel's one thread.
+  The leader had therefore left `north` before its cut-off and `east` before its power loss. **Whether separate clients turn a failover into a storm is not answered.**
+- Beside the liars and the flood, the waits grew until the flood ended. The busiest principal has 13% of the load and had 36% of the waits over 5 s. Members refused up to 27,000 submissions each for overload.
+- After the cut-off, the one-core machines at `north` took 30 to 40 s to return to normal, and the one with four cores did so at once. So the clients' CPU time probably sustained that delay.
+- The members of `east` voted 2.4 to 4.0 s after their start. Member 30 voted after 10.7 s, and had the whole log after 85 s.
+- The median member machine spent 0.7 cores in its tunnel and kernel at 2,000 requests a second, against 0.25 with gateways and no redemptions. A device made 12 calls for each redemption, and members ended with about 1,500 connections each.
+- The slowest mirror of 7 million entries took 155 s, and the slowest of ten shards 95 s.
+
+## The third release on five machines
+
+These are the figures that the manual had for `263f522`. Each site's members shared one machine of 8 cores, and five more offered the load. A cell has three runs, and the releases alternated. Bold figures missed their target.
+
+| Scenario | Measure | Target | Third release | View changes | Second release | View changes |
+|---|---|---|---|---|---|---|
+| `steady` | p99 | no slower | 106, **102, 97** | 0, 0, 0 | 116, 96, 94 | 0, 0, 0 |
+| `steady-light`: 1,000 clients | p99 | no slower | **115, 116, 109** | 0, 0, 0 | 111, 113, 106 | 0, 0, 0 |
+| `bursts`: 50 requests of 8 to 28 KB | longest | no slower | 635, 583, 550 | 0, 0, 0 | 1,466, 1,451, 2,092 | 0, 0, 0 |
+| `colluders-small` | p99 | 500 | 226, 213, 232 | 0, 0, 0 | 97%, 26%, 83% fail | 25, 12, 23 |
+| `colluders-4k` | p99 | 500 | 152, 142, 124 | 0, 0, 0 | 20% fail, 179, 137 | 22, 0, 0 |
+| `colluders-4k-all` | p99 | 500 | 317, 352, 227 | 0, 0, 0 | 12% fail, 1,274, 22% fail | 13, 2, 19 |
+| `colluders-28k` | p99 | 500 | 131, 145, 122 | 0, 0, 0 | 674, 958, 422 | 0, 2, 0 |
+| `overload`: 30,000/s | certified a second | no lower | 10,738, 13,717, 8,550 | 0, 0, 0 | 1,476, 11,321, 1,555 | 14, 1, 11 |
+| | p99, from 3 s after it | normal | **2,440**, 95, 157 | | 1,422, 123, 176 | |
+| `steps-narrow`: 10,000 to 20,000/s | certified a second at the last | no lower | 12,172, 17,199, **7,505** | 0, 0, 0 | 9,156, 11,012, 9,556 | 13, 0, 22 |
+| `censor` | longest | 600 | 511, 452, 497 | 1, 1, 1 | 579, 469, 486 | 1, 1, 1 |
+| `slow` | longest | 600 | 585, 498, 571 | 1, 1, 1 | 535, 503, 564 | 1, 1, 1 |
+| `ten-censors` | longest | 3,500 | **3,798, 3,508, 3,727** | 10, 10, 10 | 3,859, 3,465, 4,082 | 10, 10, 10 |
+| `ten-leaders-mute` | longest | 3,500 | **3,757, 3,689, 4,011** | 10, 10, 10 | 3,891, 3,633, 4,147 | 10, 10, 11 |
+| `ten-mute-colluders` | longest | 5,000 | 4,419, 3,897, 4,906 | 10, 10, **11** | 3%, 1%, 1% fail | 18, 12, 12 |
+| `leader-site-frozen` | longest | 350 | **401, 382, 365** | 1, 1, 1 | 897, 601, 626 | 1, 1, 1 |
+| `leader-site-frozen-light` | longest | 350 | **445, 371, 469** | 1, 1, 1 | 1,522, 765, 2,320 | 2, 1, 1 |
+| `leader-site-frozen-peak`: 8,000/s | longest | 1,000 | **16% fail**, 934, **1,215** | 1, 1, 1 | 100%, 0.1%, 15% fail | 5, 1, 10 |
+
+A request fails when its client's timeout of 2 to 10 s ends. In the floods no honest request waited over 441 ms. Members got at most 1.13 submissions for each request in `overload`,
+and 1.22, 1.17 and **1.31** in `steps-narrow`. The [journal](stability.md#the-final-runs) has further runs.
