@@ -56,3 +56,17 @@ These are two runs each of `go test ./internal/state -run '^$' -bench 'Redemptio
 | With results, which a replay reads without parsing | 9.7, 8.6 | 6.4, 6.4 | 10.8, 11.0 |
 
 The open attempts are one tree, without the buffer that the uses have. Small blocks copy a path of it, which is the likely cause of their higher figure; a buffer was not tried.
+
+Requests are no slower. The parent `b3d0e01b` alternated with results and acknowledgments added to it, both on the earlier request path. The runs had 31 members on 32 idle cores,
+with `bulwark-lab run --duration 8s --timeout 5s`. None had a failed request or a violation.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 2,000/s on the national WAN | p99, ms | 83, 72, 73 | 73, 74, 73 |
+| | Members' CPU time, s | 136, 127, 124 | 127, 125, 127 |
+| 8,000/s without it | p99, ms | 64, 53, 53 | 53, 56, 55 |
+| 2,000/s on the WAN, `--redeem 0.9` | Requests' p99, ms | 106, 97, 94 | 96, 95, 93 |
+| The same with `--results` | Requests' p99, ms | | 129, 126, 130 |
+| | Results' p99, ms | | 138, 133, 124 |
+
+Reporting adds half as many entries again, and raises the members' CPU time from 193 to 215 s on a machine that is then nearly full. It was not measured with a machine for each member, nor on the new request path.
