@@ -1,7 +1,9 @@
 package history
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"net/url"
 	"os"
 	"path"
@@ -100,4 +102,26 @@ func BenchmarkIdleArchive(b *testing.B) {
 	startMember(b, options)
 	time.Sleep(warmupDuration)
 	b.ReportMetric(measureCores()-otherCores, "cores")
+}
+
+// BenchmarkArchiveScrub needs .ci/with-s3. It measures the processor time of the first round of a member's scrub, and of a later one.
+func BenchmarkArchiveScrub(b *testing.B) {
+	directory, layout := openHistory(b)
+	config := uploadLog(b, directory)
+	config.RetentionDays, config.ScrubDays = 0, 1
+	local, _ := openLedger(b, directory, 0, layout)
+	byteCount := 0
+	countBytes := func(_ context.Context, count int) error { byteCount += count; return nil }
+	archiver := archive.NewArchiver(require.Value(archive.Open(config, local.Council().ID())), local.Store, config, local.VerifyLinkedQC, countBytes, slog.New(slog.DiscardHandler))
+	require.NoError(b, archiver.Synchronize(b.Context()))
+	now := time.Now()
+	for _, name := range []string{"first", "later"} {
+		byteCount = 0
+		previousTime := readProcessorTime(b)
+		for range local.Store.ListSealed() {
+			now = now.Add(24 * time.Hour)
+			require.NoError(b, archiver.Scrub(b.Context(), now))
+		}
+		b.ReportMetric((readProcessorTime(b)-previousTime).Seconds()/float64(byteCount)*1e9, name+"-cpu-s/GB")
+	}
 }
