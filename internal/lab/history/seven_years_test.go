@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -69,11 +70,11 @@ func startAuditedMembers(t testing.TB, directory string, options member.Options)
 	}
 }
 
-// BenchmarkSearch needs a history with --search-index. It searches the indexed part for the median principal and resource
-// of its first entries, and for a pattern that needs a scan. The processor time includes the members'.
+// BenchmarkSearch needs a history with --search-index. It searches a tenth of the indexed segments, and then all, for the median principal and
+// resource of the first entries, and for a pattern that needs a scan. The processor time includes the members', which run no storage task.
 func BenchmarkSearch(b *testing.B) {
 	directory, layout := openHistory(b)
-	newReader := startAuditedMembers(b, directory, member.Options{Ledger: ledger.Options{Store: logstore.Options{Layout: layout}}})
+	newReader := startAuditedMembers(b, directory, member.Options{Ledger: ledger.Options{Store: logstore.Options{Layout: layout}}, StorageTaskInterval: maxDuration})
 	principals, resources := map[string]int{}, map[string]int{}
 	require.Value(newReader().Search(b.Context(), audit.Filter{Range: audit.Range{ToIndex: 300_000}, Outcome: certificate.OutcomeApproved}, func(record audit.Record) bool {
 		principals[record.Request.Principal]++
@@ -83,19 +84,37 @@ func BenchmarkSearch(b *testing.B) {
 	findMedian := func(counts map[string]int) string {
 		return slices.SortedFunc(maps.Keys(counts), func(x, y string) int { return cmp.Or(counts[x]-counts[y], cmp.Compare(x, y)) })[len(counts)/2]
 	}
-	intervalBits, resource := layout.SnapshotIntervalBits(), findMedian(resources)
-	indexed := audit.Range{ToIndex: require.Value(newReader().FetchTip(b.Context())).LogSize>>intervalBits<<intervalBits - 1<<layout.SegmentBits}
-	b.ReportMetric(float64(indexed.ToIndex), "entries")
-	for name, filter := range map[string]audit.Filter{
-		"principal": {Principal: findMedian(principals)}, "resource": {Resource: resource}, "scan": {Resource: "?" + resource[1:]},
-	} {
-		filter.Range = indexed
-		matchCount, previousTime := 0.0, readProcessorTime(b)
-		reportSeconds(b, name, func() {
-			require.Value(newReader().Search(b.Context(), filter, func(audit.Record) bool { matchCount++; return true }))
-		})
-		b.ReportMetric((readProcessorTime(b) - previousTime).Seconds(), name+"-cpu-s")
-		b.ReportMetric(matchCount, name+"-matches")
+	principal, resource := findMedian(principals), findMedian(resources)
+	ctx, segments := b.Context(), require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(getLogPath(directory, 0))))
+	indexedCount := len(segments) - 4 // no kept snapshot has the roots of the last ones
+	for _, segmentCount := range []int{indexedCount / 10, indexedCount / 10 * 10} {
+		selection := audit.Range{ToIndex: segments[segmentCount].Start.LogSize}
+		search := func(filter audit.Filter) func(*testing.B) {
+			filter.Range = selection
+			return func(*testing.B) {
+				require.Value(newReader().Search(ctx, filter, func(audit.Record) bool { return true }))
+			}
+		}
+		byPrincipal, takeRow := audit.Filter{Range: selection, Principal: principal}, func(*audit.ReportRow) bool { return true }
+		jobs := map[string]func(*testing.B){
+			"principal": search(byPrincipal), "resource": search(audit.Filter{Resource: resource}), "scan": search(audit.Filter{Resource: "?" + resource[1:]}),
+			"report":      func(*testing.B) { require.Value(newReader().ReportAll(ctx, byPrincipal, takeRow)) },
+			"report-scan": func(*testing.B) { require.Value(newReader().Report(ctx, byPrincipal, takeRow)) },
+			"parquet": func(b *testing.B) {
+				export := require.Value(newReader().OpenParquetExport(b.TempDir(), byPrincipal))
+				defer export.Close()
+				require.Value(export.Update(ctx, nil))
+			},
+		}
+		for _, name := range slices.Sorted(maps.Keys(jobs)) {
+			b.Run(fmt.Sprintf("entries=%d/%s", selection.ToIndex, name), func(b *testing.B) {
+				previousTime := readProcessorTime(b)
+				for b.Loop() {
+					jobs[name](b)
+				}
+				b.ReportMetric((readProcessorTime(b)-previousTime).Seconds()/float64(b.N), "cpu-s/op")
+			})
+		}
 	}
 }
 
