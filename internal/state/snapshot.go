@@ -49,7 +49,10 @@ type snapshotSchedule struct {
 
 // Encode returns the canonical encoding. It takes time in proportion to the state.
 func (s *Snapshot) Encode() []byte {
-	return codec.Encode(len(s.directory.registry.getEncoded())+4096, s.directory.write)
+	// Under load most bytes are in these rows, and a buffer that grows would copy them several times.
+	const typicalRowSize = 96
+	d := s.directory
+	return codec.Encode(len(d.registry.getEncoded())+4096+typicalRowSize*(d.countSectionRows()+d.uses.countRows()), d.write)
 }
 
 // Digest returns HashSnapshot(s.Encode()), which it computes once.
