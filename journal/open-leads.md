@@ -31,6 +31,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - The cost of a change does not count the grants and keys that a changed principal already has.
 - A member that was down during a deletion and returns under a legal hold keeps its earlier start. It reports the segments that it had evicted, and the others have deleted, as damaged until the hold ends.
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
+- A shard of a quiet council starts in up to 26 s, probably to hash the states between two kept snapshots.
 - `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
 - A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.

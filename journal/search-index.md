@@ -28,4 +28,5 @@ queries their buckets too. A query for each segment, with only the resources who
 **Not done.** The archive has no index files.
 The roots take 48 bytes of the state for each segment, 3 MB after seven years, and stay after a deletion. A query makes one request for each segment.
 
-**Measured.** An [indexed search](../docs/audit.md#measurements) costs a sixteenth of a scan, against a target of a twentieth, with segments a sixteenth of the real size. At the real size, the index files take 2% of the log.
+**Measured.** An [indexed search](../docs/audit.md#measurements) costs a fortieth of a scan, against a target of a twentieth, with segments a sixteenth of the real size. At the real size, the index files take 2% of the log.
+The first measurement gave a sixteenth with the same code. Its ranges ended within a segment, which is scanned, and its processor time included the members' scrubs.

@@ -16,5 +16,6 @@ From the members, the last part first applied all the others. Nothing checked th
 
 A log of an earlier release has no kept snapshots. Each member first asks its peers, and then computes the missing ones by a replay at 16 MiB/s.
 
-**Measured.** The worst start takes [18 s of one core](../docs/audit.md#measurements), against a target of 10 s. A snapshot for every two segments would halve that, for another 1% of the disk.
-Shards were not measured on 32 cores, or at a size at which their start is negligible.
+**Measured.** With a snapshot for every four segments the worst start took 18 s of one core. With one for every two it takes [11.7 s](../docs/audit.md#measurements), against a target of 10 s, and the snapshots take 2.8% of the log
+when approvals are redeemed. One for every segment would double that share, on every member's disk. Of the start, 37% verifies frames, 26% computes the digests of the states in between, and 25% applies entries.
+A size hint for the encoding of a snapshot cut its share from 20% to 14%, which was within the noise of the total. Skipping those digests would probably shorten the 26 s of a quiet council, but `--from` would then check less.

@@ -19,6 +19,10 @@ An idle member listed 63,000 objects every 20 s, and verified every hash and QC 
 the archive [counts as no copy](segment-holders.md), and a read finds the loss at once. Losses in bulk are the likely ones. An emptied bucket and a rule by age hit the oldest object, which every check reads,
 and any finding makes that check list everything.
 
+**Measured.** The digest cut the scrub from 17 to 1.0 s of a core for each GB. A proof went from about 12 requests a frame to one. With one page, a check of 63,000 objects takes 0.002 cores by a profile. The search for
+assigned segments took 0.003, and now follows only a membership change. [The whole member](../docs/storage.md#measured-costs) still misses the target of 0.02 cores. Its largest cost in that profile was the scrub of its own disk.
+A new member of four restored segments of 192 MB from the archive at one in 3.0 s, whether it stored them or only their index.
+
 **Not built.**
 
 | Option | Why not |
