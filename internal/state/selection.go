@@ -196,18 +196,22 @@ func (s *selector) collectQueues() queueHeap {
 	var queues queueHeap
 	byOwner := map[owner]*principalQueue{}
 	for sourceIndex := range s.draft.Sources {
-		for _, position := range s.openCursors(sourceIndex) {
+		cursors := s.openCursors(sourceIndex)
+		// One allocation serves the source's new queues, and each starts with its cursor in place.
+		newQueues := make([]principalQueue, len(cursors))
+		for i, position := range cursors {
 			key := owner{name: position.run.inputs[position.offset].Principal()}
 			if key.name == "" {
 				key.source = sourceIndex
 			}
-			queue := byOwner[key]
-			if queue == nil {
-				queue = &principalQueue{name: key.name, source: key.source}
-				byOwner[key], queues = queue, append(queues, queue)
+			if queue := byOwner[key]; queue != nil {
+				position.ordinal = len(queue.cursors)
+				queue.cursors = append(queue.cursors, position)
+				continue
 			}
-			position.ordinal = len(queue.cursors)
-			queue.cursors = append(queue.cursors, position)
+			queue := &newQueues[i]
+			*queue = principalQueue{name: key.name, source: key.source, cursors: cursors[i : i+1 : i+1]}
+			byOwner[key], queues = queue, append(queues, queue)
 		}
 	}
 	for _, queue := range queues {
