@@ -109,7 +109,7 @@ func (next candidate) needsRetryWindow(call *Call, now time.Time) bool {
 	if now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
 		return true
 	}
-	return !call.isUrgent && (e.isOverloaded() || e.overloadedAt.After(call.startedAt))
+	return !call.isUrgent && (e.isOverloaded() || call.wasShed() && e.overloadedAt.After(call.startedAt))
 }
 
 // isOverdue reports whether a request that reached an honest member at sentAt would have been committed, by the reports of e.
@@ -160,7 +160,9 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
 	if call.isUrgent && p.isOverloaded { // the report does not cover it
 		isUnheld, notBefore = true, selectLaterTime(notBefore, call.startedAt.Add(urgentCopyAge))
 	}
-	if !isUnreported && !isUnheld && !c.isOverdue(e, r.getArrivalTime(call), notBefore) || !c.hasReached(notBefore) {
+	// Until the end of an overload, the call may have waited in the queue of an honest member.
+	sentAt := selectLaterTime(r.getArrivalTime(call), e.overloadedAt)
+	if !isUnreported && !isUnheld && !c.isOverdue(e, sentAt, notBefore) || !c.hasReached(notBefore) {
 		return
 	}
 	if isUnreported {

@@ -89,6 +89,22 @@ func TestOnlyUrgentCallGoesToThePoolInAnOverload(t *testing.T) {
 	require.Equal(t, "attempts of the urgent call", len(urgent.attempts), 3)
 }
 
+func TestCallsWithheldDuringAnOverloadAreCopiedSoonAfterIt(t *testing.T) {
+	const callCount = minCopyCount
+	c := newTestClient(t, "a", "b")
+	m := c.members[1]
+	m.loadReport = &bulwarkv1.LoadReport{IsOverloaded: true}
+	for range callCount {
+		c.startSubmission("engineer")
+	}
+	c.runFor(maxBackoff / 2)
+	require.Equal(t, "copies during the overload", m.submissionCount, 0)
+	m.loadReport = new(bulwarkv1.LoadReport)
+	c.ReceiveMessage(m.stream, m.loadReport, c.now)
+	c.runFor(timelyLatency)
+	require.Equal(t, "copies after the overload", m.submissionCount, callCount)
+}
+
 func TestCopiesAtAFaultyMemberAreBoundedAndSharedBetweenPrincipals(t *testing.T) {
 	c := newTestClient(t, "a", "b")
 	for range 1000 {
