@@ -90,7 +90,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [client-retries](client-retries.md): Draining refused calls, copies that do not help, a frozen leader's site, and withholding beside a Byzantine leader
 - [request-path](request-path.md): Batches, manifests and cuts, the options for each, and what keeps that design out of the product
 - [attacks-on-the-request-path](attacks-on-the-request-path.md): What the search found in batches, manifests and cuts, and both designs in the simulator
-- [load-reports](load-reports.md): Routing by what members report: better in simulation, worse on one saturated machine, and not in the product
+- [load-reports](load-reports.md): Routing by the delay that members report, and why light clients collapsed in an overload
 - [client-routing](client-routing.md): Choosing a member, and hedging
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council
 - [following-memberships](following-memberships.md): One way for every tool to follow membership changes

@@ -298,3 +298,15 @@ The backfill at the speed of the link and the shorter interval of snapshots chan
 | statesync `TestBackfillRateGrowsWithTheGap`, audit `TestEveryDamagedFileOfAMirrorIsReportedAndRepaired`, logstore `TestDamagedSnapshotIsNeverReturnedAndCanBeReplaced` | As strict: they expect the new maximum rate and the new interval. |
 | archive `TestScanOfAnEvictedSegmentStreamsItsFrames` | Stricter: one search for the object in place of two. |
 | audit `mixedPolicy` | Stricter: it named a role that nobody had and permitted no redemption, so every review of an action and every redemption in those tests was denied. |
+
+## The client's load reports
+
+Written by the model that made the change, and not reviewed. No test of package `client` changed a limit, a load or a seed.
+
+| Test | Change |
+|---|---|
+| client `TestWithheldCallsMeetBoundBesideSlowLeaderOfBusyCouncil`, `TestStartOfOverloadIsNotAmplifiedByLightClients`, `TestClientReplacesSilentConnectionsAfterAnOutage` | Expected failures that are now plain tests. |
+| sim `TestOpenViolations` | Deleted, since it had no case left. Its three strategies of withheld calls are in `testdata/strategies`. |
+| The mock council of `apitest` | It reports the age of its oldest queued request, and an overload while it sheds everything or holds 375 ms of work. `ShedPrincipal` is refused with `ErrBacklog`, as by a real pool. |
+| The simulator's withholding members | They report no delay, and so invite every copy. |
+| 17 unit tests of `failover`, and the 3 of `admission` on spare capacity | Deleted with the token budget, the probe, the parking of calls, the leader's site and the congestion table. `copies_test.go`, `liveness_test.go`, `route_test.go` and `load_test.go` test the new rules. |

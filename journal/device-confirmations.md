@@ -1,6 +1,6 @@
 # What a redemption costs the device
 
-Status: built, and measured with 7 members. The gain of each change with 31 members is not measured, and a device still holds more connections than its pool.
+Status: built, and measured with 7 members. The gain of each change with 31 members is not measured.
 
 ## The problem
 
@@ -59,7 +59,7 @@ These runs are too short for the cache, and f + 1 is only 3. With 31 members and
 
 ## Connections
 
-A client with 31 members holds 17 connections, not 11: its pool is spread over all sites, and a confirmation asks the nearest members. A requester drops the other six after 30 s, and a device keeps them.
-That is enough to explain why `--clients 1000 --redeem 0.9` exceeds 20,000 descriptors.
+A client with 31 members held 17 connections, not 11: its pool is spread over all sites, and a confirmation asked the nearest members. A requester dropped the other six after 30 s, and a device kept them.
+That is enough to explain why `--clients 1000 --redeem 0.9` exceeded 20,000 descriptors.
 
-Closing the idle ones 2 s after the first confirmation left 11, but failed `TestRenewalOnSlowCouncilDoesNotAskEveryMember`: the routing still prefers those members, so a renewal connects to them again. It needs reads that prefer the pool.
+Closing the idle ones 2 s after the first confirmation left 11, but failed `TestRenewalOnSlowCouncilDoesNotAskEveryMember`: the routing still prefers those members, so a renewal connects to them again. Reads now ask the connected pool first, so the six become idle after 30 s (`TestFrequentConfirmationsKeepOnlyThePoolConnected`).

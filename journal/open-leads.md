@@ -20,11 +20,15 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
 - A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.
 - With an empty `PATH`, `exec` refuses a script whose `env` would find its command in the working directory. The approval stays unused.
-- A device holds 17 connections in a council of 31, where its pool [would be enough](device-confirmations.md#connections).
 - A certificate with about 150 transitions of 31 members exceeds the limit of `proxy` on headers.
 
 ## Could cause delays
 
+- The lab's dispatcher [falls behind](load-reports.md#what-a-light-clients-call-costs) by the timeout when its process is short of CPU, which understates the throughput of light clients. Arrivals that are generated ahead and taken without a lock were not tried.
+- A load report does not cover a principal's own backlog, so light clients copy such calls to their whole pool until each member has refused that principal. A query by digest would avoid that, and the second delay of a withheld call.
+- A client's pool has one honest member at least. If that restarts while the others withhold, calls wait for it: 1.4 s in a simulated council of four. The client does not turn to members outside its pool.
+- Members that falsely report no delay get a copy of every late call, which costs the client a message each.
+- `ten-members-lie-light` has not run on real processes with the load reports. With the earlier client, [it once took 26 s](bugs/api/light-clients-collapse-beside-liars.md).
 - After a member had flooded for one second, two of its three peers ignored it for an invalid signature once a second, until the run ended 12 s later. Its equivocation in that time was never convicted. Held statements are probably verified, and penalized, one by one. It was [seen once](machine-for-each-member.md#51-machines), with the earlier request path.
 - The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A proposal makes it twice.
 - In an overload of light clients on separate machines, garbage collection took 16% of a member. A [larger headroom](cpu-roofline.md#what-was-not-taken) was not tried there.

@@ -1,6 +1,6 @@
 # After ten mute leaders, light clients wait beyond the bound
 
-**Open.** `TestTargets` measured [8.0 s](withholding-beside-slow-leader.md), against a bound of 5 s.
+`TestTargets` measured [8.0 s](withholding-beside-slow-leader.md), against a bound of 5 s. With the new request path and [load reports](../../load-reports.md), two runs on separate machines had 3.4 and 3.8 s.
 
 **Method.** Only 3 cores were free, so the lab was built with an overlay that slows Go's clocks and timers ten times. One run of 31 members and 1,000 clients then had a median of 60 ms before the fault,
 a stall of 3.6 s, and a longest wait of 6.9 s. Of 25,899 calls, 83 waited over 5 s. A second run shared its cores with a compiler and was overloaded before the fault.
