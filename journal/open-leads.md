@@ -48,8 +48,14 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - With a `jitter_ms` of 30 to 50, a leader with a slow disk handed over after 6 to 8 s instead of 3.
 - `pending` took 4 s for 200 lease fleets of 1,000 resources beside full tables, and may reach its timeout.
 
+## The manual
+
+- No test runs the commands of `docs/engineer.md` or `docs/deployment.md`. One checks only that their commands and flags exist, so an example that the policy denies can go unnoticed.
+- The examples of `docs/audit.md` work, but its sections from "Mirror" on are hard to read on a first pass. They use "frame", "QC" and "tile" with no link to the glossary, which lacks "tile".
+
 ## Unclear messages
 
+- `council assemble` warns that a policy "needs 1 reviewers" and that "1 principals hold" a role.
 - `requester_inactive` says "suspended or revoked" also for an expiry. A proposal of the help desk whose owner has since gained a built-in role is denied with "governance needs the role admin".
 - During a time lag, an early redemption names a start of the use window that the wall clocks have already passed.
 - `doctor --dir` says that all peers accept connections if a link completes the TCP handshake and then passes no data.
