@@ -30,8 +30,8 @@ type Arrival struct {
 	Council   certificate.Timestamp
 }
 
-// FindHead returns the highest block of the view that the member has executed. It reports false if the
-// view's start is not known, if that block seals the epoch, or if the member has executed enough since Settle.
+// FindHead returns the highest block of the view that the member has executed. It reports false if the view's start
+// is not known, if that block seals the epoch or is untimely and has no QC, or if the member has executed enough since Settle.
 func (c *Core) FindHead() (Head, bool) {
 	base, hasBase := c.findBase()
 	if c.isSuspended || !hasBase && c.view.highestQC == nil {
@@ -51,7 +51,14 @@ func (c *Core) FindHead() (Head, bool) {
 		}
 	}
 	isUsable := head.block.Height >= base.Height && head.block.ChildEpoch() == c.epoch.number && c.executedCost < state.MaxBlockCost
-	return Head{Height: head.block.Height, Layer: head.layer, node: head}, isUsable
+	return Head{Height: head.block.Height, Layer: head.layer, node: head}, isUsable && !c.isUntimelyWithoutQC(head)
+}
+
+// isUntimelyWithoutQC reports a block whose child can get no vote from this member yet. With distant times, a
+// leader could otherwise have every second block compute a snapshot's digest on the consensus goroutine.
+func (c *Core) isUntimelyWithoutQC(node *blockNode) bool {
+	round := c.findRoundInView(node.block.Height)
+	return node != c.tree.root && !node.isCertified && round != nil && round.built != nil && !round.built.isTimely
 }
 
 // AddBlock adds the block that the caller has built on head, in head's child context for cutTime. Vote then considers it.

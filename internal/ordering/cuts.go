@@ -171,7 +171,8 @@ func (o *Orderer) isEntryBacked(held *heldCut, entry wire.Entry) bool {
 	if origin == nil {
 		return false
 	}
-	if entry.Sequence <= o.view.cuts.findEntry(entry.Origin).Sequence { // acceptCut reports a difference
+	// acceptCut reports a difference from the last accepted entry, if the origin has one.
+	if acceptedSequence := o.view.cuts.findEntry(entry.Origin).Sequence; acceptedSequence > 0 && entry.Sequence <= acceptedSequence {
 		return true
 	}
 	if entry.Sequence < origin.committedSequence && held.message.Height <= o.core.Tip().Height { // a backed manifest has replaced it

@@ -186,6 +186,10 @@ func (o *Orderer) StartView() {
 // Receive takes a message from the authenticated peer from. It ignores the types that are not about ordering.
 func (o *Orderer) Receive(from certificate.MemberID, message wire.Message) {
 	o.readClock()
+	// Only an inherited part can make a cut large, and members pass cuts on before they build them.
+	if cut, isCut := message.(*wire.Cut); isCut && len(cut.InheritedPart) > 0 && !o.config.Machine.Directory().IsLoading() {
+		return
+	}
 	if viewed, hasView := message.(interface{ GetViewID() wire.ViewID }); hasView && viewed.GetViewID() != o.view.id {
 		o.keepIfEarly(from, viewed.GetViewID(), message)
 		return

@@ -35,6 +35,10 @@ var orderingAttacks = map[string]orderingAttack{
 		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "alter_cuts", Variant: "unknown_manifest"}}},
 		counters: []Counter{CounterForgedCut}, replacesLeader: true,
 	},
+	"cut names a manifest with the sequence 0": {
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "alter_cuts", Variant: "manifest_with_sequence_zero"}}},
+		counters: []Counter{CounterForgedCut}, replacesLeader: true,
+	},
 	"cuts name manifests that a few members hold": {
 		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{
 			neverComplaining, withheldVotes, {Action: "alter_cuts", Variant: "uncertified_manifests"}, {Action: "forge", Variant: "partial_manifest", To: "last_f_plus_one", IntervalMs: 50},

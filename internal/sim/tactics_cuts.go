@@ -27,6 +27,9 @@ var cutAlterations = map[string]func(r *livenessRun, t *Tactic, cut *wire.Cut){
 	"unknown_manifest": func(r *livenessRun, _ *Tactic, cut *wire.Cut) {
 		cut.Entries = mergeEntry(cut.Entries, wire.Entry{Origin: r.byzantine[len(r.byzantine)-1].id, Sequence: 1 << 62, Hash: certificate.Hash{1}})
 	},
+	"manifest_with_sequence_zero": func(r *livenessRun, _ *Tactic, cut *wire.Cut) {
+		cut.Entries = mergeEntry(cut.Entries, wire.Entry{Origin: r.byzantine[len(r.byzantine)-1].id, Hash: certificate.Hash{1}})
+	},
 	// The members that have acknowledged these manifests accept the cut, and the others can get no QC.
 	"uncertified_manifests": func(r *livenessRun, _ *Tactic, cut *wire.Cut) {
 		for _, manifest := range r.adversary.ordering.manifests {
