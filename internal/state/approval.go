@@ -105,20 +105,40 @@ func (d *Directory) needsQC(input *Input) bool {
 	return input.approval != nil && input.approval.certificate != nil && !d.isRecentApproval(input)
 }
 
+// findAcceptedMembership returns the membership with hash, and reports false unless its QC can prove an approval.
+func (d *Directory) findAcceptedMembership(hash certificate.Hash) (*certificate.Membership, bool) {
+	if d.Rules() < certificate.Rules2 {
+		return d.members.findRecentMembership(hash, d.time)
+	}
+	return d.Membership(), d.Membership().Hash() == hash
+}
+
+// isStale reports an input for which authenticateInput returns ErrStaleCertificate, if its signature is valid.
+func (d *Directory) isStale(input *Input) bool {
+	switch {
+	case input.approverProof != nil:
+		return input.approverProof.certificate.Header.MembershipHash != d.Membership().Hash()
+	case input.approval == nil || d.isRecentApproval(input):
+		return false
+	case input.approval.certificate == nil:
+		return true
+	}
+	_, isAccepted := d.findAcceptedMembership(input.approval.certificate.Header.MembershipHash)
+	return !isAccepted
+}
+
 // authenticateApproval checks that the log holds the approval in input.
 func (d *Directory) authenticateApproval(input *Input) error {
 	if d.isRecentApproval(input) {
 		return nil
 	}
-	cited, membership := input.approval, d.Membership()
+	cited := input.approval
 	if cited.certificate == nil {
 		return fmt.Errorf("%w: the state has no recent approval with this entry at index %d", ErrStaleCertificate, cited.Index)
 	}
 	signedBy := cited.certificate.Header.MembershipHash
-	if d.Rules() < certificate.Rules2 {
-		membership, _ = d.members.findRecentMembership(signedBy, d.time)
-	}
-	if signedBy != membership.Hash() {
+	membership, isAccepted := d.findAcceptedMembership(signedBy)
+	if !isAccepted {
 		return fmt.Errorf("%w: membership %s signed it; fetch a fresh certificate", ErrStaleCertificate, signedBy)
 	}
 	if d.Rules() < certificate.Rules2 && (cited.transitionCount > 0 || input.proof != nil) {

@@ -327,7 +327,7 @@ func (s *selector) chargeHead(queue *principalQueue) {
 
 func (s *selector) addToBlock(queue *principalQueue) bool {
 	input := queue.head
-	if !s.requestVerification(&s.Required, queue) && s.isDroppingSource(input) {
+	if !s.requestVerification(&s.Required, queue) && s.base.authenticateInput(input) != nil { // no honest origin lists it
 		s.isDropped[queue.cursors[0].source] = true
 		return false
 	}
@@ -339,12 +339,6 @@ func (s *selector) addToBlock(queue *principalQueue) bool {
 	}
 	queue.selected, s.turns = append(queue.selected, input), append(s.turns, queue)
 	return true
-}
-
-// isDroppingSource reports an input that no honest origin lists. An approval can become stale in a batch, and the builder then refuses only that input.
-func (s *selector) isDroppingSource(input *Input) bool {
-	err := s.base.authenticateInput(input)
-	return err != nil && !errors.Is(err, ErrStaleCertificate)
 }
 
 func mayHoldChangeSet(kind certificate.RequestKind) bool {
@@ -423,7 +417,7 @@ func (s *selector) checkCandidate(input *Input) (isOrderable, isOrdered, isObsol
 	s.work.CheckCount++
 	now, request := s.draft.Block.Time, input.Request()
 	if request == nil {
-		if s.base.checkMemberInput(input, now) != nil {
+		if s.base.checkMemberInput(input, now) != nil || s.base.isStale(input) {
 			return false, false, false
 		}
 		isDeferred := input.IsRejoin() && s.draft.DefersRejoins
@@ -436,6 +430,10 @@ func (s *selector) checkCandidate(input *Input) (isOrderable, isOrdered, isObsol
 	}
 	if index, isOrdered := s.machine.findOrdered(s.parent, s.committed, input.key, idTime); isOrdered {
 		return false, true, index < s.committed.logSize
+	}
+	// No signature covers a proof, so any member can make a stale copy, which must not take the turn of the genuine one.
+	if s.base.isStale(input) {
+		return false, false, false
 	}
 	isDeferred := request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions
 	s.HasDeferredRedemption = s.HasDeferredRedemption || isDeferred

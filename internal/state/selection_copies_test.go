@@ -1,0 +1,42 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// attachStaleProof returns a copy of use with the proof of a membership that never existed. Any member can make one, since no signature covers a proof.
+func (h *harness) attachStaleProof(use *Input, approval *result) *Input {
+	proof := *h.chain.Prove(approval.index)
+	proof.Header.MembershipHash[0] ^= 1
+	return require.Value(use.WithProof(proof.Encode()))
+}
+
+func TestStaleCopyDoesNotKeepAUseOutOfTheBlock(t *testing.T) {
+	for _, kind := range []certificate.RequestKind{certificate.RequestRedeem, certificate.RequestRevoke} {
+		h := newHarness(t)
+		approval := h.submit("ann", openGate, permitted)
+		use := h.sign("ann", h.newCitingUse(kind, approval))
+		if _, keys := h.commitDraft(h.makeDraft(parseSource(h.attachStaleProof(use, approval)), parseSource(use))); !keys[use.Key()] {
+			t.Errorf("the block lacks the %s request, expected its genuine copy", kind)
+		}
+	}
+}
+
+// Their IDs are earlier, so they come first among the principal's inputs.
+func TestStaleCopiesUseNoTurnOfTheirPrincipal(t *testing.T) {
+	h := newHarness(t)
+	approval := h.submit("ann", openGate, permitted)
+	var stale []*Input
+	for range MaxBlockCost {
+		stale = append(stale, h.attachStaleProof(h.signCitation(approval), approval))
+	}
+	h.commitDraft(h.makeDraft())
+	use := h.signCitation(approval)
+	built, verifiedCount := buildDraft(h.leader, nil, h.makeDraft(parseSource(stale...), parseSource(use)))
+	if !built.Layer.Holds(use.Key()) || verifiedCount != 1 {
+		t.Errorf("Holds = %t after %d verified inputs, expected true after 1", built.Layer.Holds(use.Key()), verifiedCount)
+	}
+}
