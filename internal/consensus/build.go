@@ -54,11 +54,14 @@ func (c *Core) FindHead() (Head, bool) {
 	return Head{Height: head.block.Height, Layer: head.layer, node: head}, isUsable && !c.isUntimelyWithoutQC(head)
 }
 
-// isUntimelyWithoutQC reports a block whose child can get no vote from this member yet. With distant times, a
-// leader could otherwise have every second block compute a snapshot's digest on the consensus goroutine.
+// isUntimelyWithoutQC reports an untimely block above every QC of the view. Its child can get no vote from this member yet. With
+// distant times, a leader could otherwise have every second block compute a snapshot's digest on the consensus goroutine.
 func (c *Core) isUntimelyWithoutQC(node *blockNode) bool {
+	if qc := c.view.highestQC; node == c.tree.root || qc != nil && qc.Height >= node.block.Height {
+		return false
+	}
 	round := c.findRoundInView(node.block.Height)
-	return node != c.tree.root && !node.isCertified && round != nil && round.built != nil && !round.built.isTimely
+	return round != nil && round.built != nil && !round.built.isTimely
 }
 
 // AddBlock adds the block that the caller has built on head, in head's child context for cutTime. Vote then considers it.

@@ -327,7 +327,7 @@ func (s *selector) chargeHead(queue *principalQueue) {
 
 func (s *selector) addToBlock(queue *principalQueue) bool {
 	input := queue.head
-	if !s.requestVerification(&s.Required, queue) && s.base.authenticateInput(input) != nil { // no honest origin lists it
+	if !s.requestVerification(&s.Required, queue) && s.isDroppingSource(input) {
 		s.isDropped[queue.cursors[0].source] = true
 		return false
 	}
@@ -339,6 +339,12 @@ func (s *selector) addToBlock(queue *principalQueue) bool {
 	}
 	queue.selected, s.turns = append(queue.selected, input), append(s.turns, queue)
 	return true
+}
+
+// isDroppingSource reports an input that no honest origin lists. An approval can become stale in a batch, but checkCandidate skips that input.
+func (s *selector) isDroppingSource(input *Input) bool {
+	err := s.base.authenticateInput(input)
+	return err != nil
 }
 
 func mayHoldChangeSet(kind certificate.RequestKind) bool {
