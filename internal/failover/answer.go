@@ -48,6 +48,7 @@ func (r *Router) FinishRead(a *Attempt, hasSucceeded bool, now time.Time) {
 func (r *Router) RecordAnswer(a *Attempt, answer Answer, now time.Time) (values []any, isFinal bool) {
 	call := a.call
 	a.isFinished, a.err = true, answer.Err
+	a.isShed = answer.IsShed && call.isSubmission() // no report invites a read, so it goes on as after any other error
 	switch {
 	case answer.Claim != ClaimNothing:
 		a.claimed = answer
@@ -58,7 +59,7 @@ func (r *Router) RecordAnswer(a *Attempt, answer Answer, now time.Time) (values 
 	case answer.Err == nil:
 		values, isFinal = []any{answer.Value}, true
 	default:
-		r.recordFailure(a, answer.IsShed, now)
+		r.recordFailure(a, a.isShed, now)
 	}
 	switch {
 	case !isFinal:

@@ -57,8 +57,9 @@ type Attempt struct {
 	isAnswered, isFinished bool
 	// claimed is the member's last answer that made a claim.
 	claimed Answer
-	// err is the error of its last answer.
-	err error
+	// err is the error of its last answer, and isShed reports that as a submission's refusal for overload.
+	err    error
+	isShed bool
 }
 
 // ReadPlan says how many members a read starts with, and when it asks more.

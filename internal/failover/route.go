@@ -16,7 +16,7 @@ const (
 // routeCall keeps as many attempts running as call needs answers, at members that it has not tried, or else again at
 // those that it has. It returns the time at which that number may change, or zero.
 func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
-	if call.isWaitingForInvitation() {
+	if call.isWaitingForInvitation(r.membership.FaultLimit()) {
 		return time.Time{}
 	}
 	missingCount, dueAt := r.countMissingAttempts(call, now)
@@ -32,9 +32,22 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 }
 
 // isWaitingForInvitation reports that a member has refused the call for overload, and no later attempt has got a claim.
-// Moving it to the next member would take a flood through the whole council.
-func (c *Call) isWaitingForInvitation() bool {
-	return c.wasShed() && !slices.ContainsFunc(c.attempts, func(a *Attempt) bool { return a.claimed.Claim != ClaimNothing && !a.sentAt.Before(c.shedAt) })
+// Moving it to the next member would take a flood through the whole council. A call with a claim may need
+// members outside the pool, which invite nothing, so it waits only once more than faultLimit have refused it.
+func (c *Call) isWaitingForInvitation(faultLimit int) bool {
+	if !c.wasShed() || c.agreedCount > 0 && c.countShedAttempts() <= faultLimit {
+		return false
+	}
+	return !slices.ContainsFunc(c.attempts, func(a *Attempt) bool { return a.claimed.Claim != ClaimNothing && !a.sentAt.Before(c.shedAt) })
+}
+
+func (c *Call) countShedAttempts() (count int) {
+	for _, a := range c.attempts {
+		if a.isShed {
+			count++
+		}
+	}
+	return count
 }
 
 // countMissingAttempts does not depend on attempts at frozen members, nor on up to f overdue ones of a read,

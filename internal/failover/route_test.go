@@ -66,3 +66,32 @@ func TestWaitingReadsShareTheRepetitionsAtAMemberThatFailsThem(t *testing.T) {
 		t.Errorf("%d repetitions in %d s, expected from %d to %d", count, seconds, seconds, limit)
 	}
 }
+
+var shedAnswer = Answer{Err: errors.New("overloaded"), IsShed: true}
+
+// Load reports invite only submissions.
+func TestReadGoesOnAfterARefusalForOverload(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	call, caller := c.startRead(ReadPlan{})
+	c.answerRead(call.attempts[0], shedAnswer)
+	require.Equal(t, "reads after one refusal", len(caller.reads), 2)
+}
+
+// The members outside the pool send no report, so none would invite the call.
+func TestFaultyMemberCannotShedACallThatNeedsAgreement(t *testing.T) {
+	c := newTestClient(t, "a", "b", "c", "d")
+	for _, e := range c.endpoints[2:] {
+		c.CloseStream(e.stream, ErrIdle, c.now)
+		e.isPooled = false
+	}
+	call := c.startSubmission("engineer")
+	answerAttempt := func(index int, answer Answer) {
+		c.runFor(time.Millisecond)
+		c.RecordAnswer(c.ReceiveAnswer(call.attempts[index].endpoint.stream, call.tag, c.now), answer, c.now)
+	}
+	answerAttempt(0, Answer{Err: errors.New("unknown principal"), Claim: "unknown principal"})
+	answerAttempt(1, shedAnswer)
+	require.Equal(t, "attempts after f members have shed the call", len(call.attempts), 3)
+	answerAttempt(2, shedAnswer)
+	require.Equal(t, "attempts after f + 1 members have shed the call", len(call.attempts), 3)
+}
