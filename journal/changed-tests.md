@@ -250,7 +250,7 @@ A model that did not write the port read each test of the simulator, the pacemak
 | sim `TestUnexecutableProposalsDoNotRaiseTheTimeouts` | Useless work earns the leader no time | Restored as the attack `cuts after a gap name forged batches` |
 | sim `TestMemberThatCannotReachTheLeaderPassesRequestsOnAtOnce` | Such a member's requests are ordered | The port's replacement checks the wait itself. |
 | sim `TestLeaderOfFewPrincipalsHasHalfTheCostInFlight`, `TestLeaderOfSlowMembersHasLessInFlight`, the two `TestIdleLeader…`, `TestMembersPaceALeaderThatServesOnePrincipal`, `TestMembersAllowSuchALeaderHalfTheCostInFlight`; the transcript `cost_in_flight` | The work ahead of a request is bounded | The window of cuts and the selection bound it: `TestLeaderLimitsTheCutsInFlight`, ordering `TestCutFarBeyondTheWindowStopsNoTimer`, and state `TestFloodsNeitherDelayOtherPrincipalsNorFillABlock`. |
-| sim `TestOneCopyOfAProposalCrossesEachLink`, `TestNewLeaderSendsItsFirstBlockDirectly`, `TestLeaderCannotGetRelayIgnored`, `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain`; six tests of package relay | Proposals through relays | Gone: cuts travel directly. Every run still fails if one honest member penalizes another. |
+| sim `TestOneCopyOfAProposalCrossesEachLink`, `TestNewLeaderSendsItsFirstBlockDirectly`, `TestLeaderCannotGetRelayIgnored`, `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain`; six tests of package relay | Proposals through relays | Gone while cuts travelled directly, and [restored](#weaker-and-restored) since. Every run still fails if one honest member penalizes another. |
 | sim `TestPredictedHeaderWithOtherEntriesDoesNotStopTheNextLeader`; the transcript `foreign_header` | A leader's entries under another's header | Gone: a member takes a block only for a QC. The transcript `invalid_blocks` has wrong entries in a fetched one. |
 | pacemaker `TestNewLeaderMustCommitSoon`, and the causes `idle and silent` and `expired block` | A mute leader is replaced | Ordering `TestLeaderOwesAFirstCutAndOneInEachIdleInterval`, and sim `TestExpiredProposalsAreAbandonedAtOnce` |
 | pacemaker `TestCostlyBlocksExtendTheCommitTimeoutWithinALimit`, `TestBusyHostsAreOwedLess`, and the cause `silent on slow machines` | Timeouts on slow machines | Restored as two causes and `TestBusyHostsRaiseTheTimeoutButNotItsUsualValue` |
@@ -310,3 +310,35 @@ Written by the model that made the change, and not reviewed. No test of package 
 | The mock council of `apitest` | It reports the age of its oldest queued request, and an overload while it sheds everything or holds 375 ms of work. `ShedPrincipal` is refused with `ErrBacklog`, as by a real pool. |
 | The simulator's withholding members | They report no delay, and so invite every copy. |
 | 17 unit tests of `failover`, and the 3 of `admission` on spare capacity | Deleted with the token budget, the probe, the parking of calls, the leader's site and the congestion table. `copies_test.go`, `liveness_test.go`, `route_test.go` and `load_test.go` test the new rules. |
+## Second review of the new request path
+
+By a model that wrote neither the request path nor its client, against the last commit before their merge. It compared the texts, unless a row names seeds or a run.
+
+### Weaker, and restored
+
+| Test | Verdict |
+|---|---|
+| sim `TestGoodputAtFiveTimesTheCapacity` | As an expected failure it tried 32 seeds, and as a plain test it ran one. It failed at three of the seeds 2 to 16: twice by a wait of 256 or 275 ms after the load, and once with 2,440 certificates a second. `TestFiveTimesTheCapacityMeetsItsBoundsAtAnySeed` is the expected failure again. |
+| The simulator's tests of relayed proposals | They were deleted because cuts travelled directly, and large cuts then went through the relays without a test. Restored with the old limits: `TestOneCopyOfALargeCutCrossesEachLink`, `TestNewLeaderSendsItsFirstLargeCutDirectly`, three cases of `TestByzantineRelaysCostOneShortDelay`, and the delayed cuts of `TestSlowRelaysCauseNoViewChange`. The successor of the test of a throttled relay, `TestPaddedCutsAreNotPassedOn`, [failed](review-of-the-request-path.md). |
+| mempool `TestAccountingHoldsAfterRandomOperations`, `TestOwnCopyOfEvidenceDoesNotOvertakeItsRequest` | Deleted, although the new pool has such sums and that rule. Both are restored, and pass. |
+
+### As strict, or required by the design
+
+| Test | Verdict |
+|---|---|
+| The simulator's other expected failures that became plain tests | They also went from 32 seeds to between one and four. At 15 more seeds each, these all passed: the strategies `overload-of-slow-hosts`, `slow-recovery-from-padding` and the two with a withheld call; the split of 31 members; `no_claim`; one case of `TestReviewBatchesOfAnIncidentAreNoSaturation`; and `TestPrincipalAboveItsShareEarnsTheLeaderNoCredit`. |
+| sim `TestSlowLeaderIsReplacedOrWithinItsBound`, and the pacemaker's commit timeout of 3 s | Weaker as mechanisms, as the first review says, and as strict about the promised waits. A leader that gets an unbuildable cut accepted now gains 3 s, so `isBacked` must refuse every such cut. |
+| The simulator's checker and CPU times | Required. The checker finds forgeries and wrong times in the blocks that members build, and adds a check that they build the same one. Inputs are charged when a job parses them. |
+| consensus `invalid_blocks` | Required: a forged request can only arrive in a batch or a cut. The planted bug `builder that skips signatures` covers that. |
+| The rest of the earlier mempool's tests | Their subjects are gone: forward windows, timed inputs, rebroadcasts and the leader's queue. Fairness is now tested in `state/selection_test.go`, and admission in `pool_test.go` and `share_test.go`. |
+| state `TestLargeInputGetsATurnBesideFloods` | It allows 160 blocks instead of 4, beside costly floods. Beside the old ones, `TestCostlyFirstInputsGoBeforeTheExcessOfFloods` requires the first block. |
+| client's three expected failures that became plain tests | As strict: the same loads and limits. |
+| `apitest` | Required: like a real member, it refuses one principal with `ErrBacklog`. The simulator's strategies with a withheld call have real members. |
+| failover's tests of hedges, tokens and sweeps; admission's of spare capacity | Gone with their rules. Each limit on copies, timers and frozen members has a successor, and no limit in package `client` changed. Nothing had a member refuse a read for overload, which [stalled it](review-of-the-request-path.md). |
+| failover's two tests of the window's backlog | As strict: both latencies give the largest growth factor. |
+| member `TestOnlyFloodingPeersAreReadSlowly` | Required: a follower now keeps forwards, so it reads them as fast as a leader. A flood of them is still slowed. |
+| wire `TestForwardedInputDoesNotAliasFrame` | Required: a member keeps a whole message, whose size is limited, and no longer one input of it. |
+| lab's case `stalled WAL`, now `TestCouncilDecidesWithoutTheLeadersWAL` | Stricter. The stall is as permanent, starts earlier, and every request must still be certified. The view change only showed that the fault happened, and a cut needs no fsync. The second stall shows it now. |
+| lab's scenario `every-fault` | Required: three more seconds for the new kind of fault. |
+| promises `model.go` | Stricter: each decision must also have the predicted attempts and acknowledgment term. The one new acceptance is a revocation that ends further attempts, which the model predicts exactly. |
+| audit `TestMirrorOfVersion1HasAnUnknownAge` | Stricter: it requires each warning on both sides of the hour, and `stale` in all four cases. |
