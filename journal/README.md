@@ -131,6 +131,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [replaced-tests](replaced-tests.md): Each test that was changed or deleted, and why
 - [manual](manual.md): What belongs in the manual, and what in a package or in `--help`
 - [layout](layout.md): Packages and their import rules
+- [review-of-the-request-path](review-of-the-request-path.md): A model's search for attacks on cuts, batches and load reports
 - [changed-tests](changed-tests.md): Tests that the fixes changed
 - [cost-of-fixes](cost-of-fixes.md): What the fixes after the third release cost a request
 

@@ -29,6 +29,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A client's pool has one honest member at least. If that restarts while the others withhold, calls wait for it: 1.4 s in a simulated council of four. The client does not turn to members outside its pool.
 - Members that falsely report no delay get a copy of every late call, which costs the client a message each.
 - `ten-members-lie-light` has not run on real processes with the load reports. With the earlier client, [it once took 26 s](bugs/api/light-clients-collapse-beside-liars.md).
+- A Byzantine origin can replay hundreds of a principal's authentic requests that the builder refuses, such as those from before its key's activation. They would use that principal's turns until they expire. This is from reading.
+- A Byzantine member can pad the proof of a redemption to 56 KiB. The copy is valid, and its principal is charged for it. This is from reading.
 - After a member had flooded for one second, two of its three peers ignored it for an invalid signature once a second, until the run ended 12 s later. Its equivocation in that time was never convicted. Held statements are probably verified, and penalized, one by one. It was [seen once](machine-for-each-member.md#51-machines), with the earlier request path.
 - The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A proposal makes it twice.
 - In an overload of light clients on separate machines, garbage collection took 16% of a member. A [larger headroom](cpu-roofline.md#what-was-not-taken) was not tried there.
