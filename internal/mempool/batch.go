@@ -260,12 +260,12 @@ func (f *batchFiller) mayAdd(next *item) bool {
 	switch {
 	case next.isExempt(0):
 		return true
-	case author.overdueSize > 0 && author.batchedSize+next.size > baseSize:
+	case author.overdueSize > baseSize:
 		return false
 	case author.isThrottled(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
 		return false
 	}
-	limit := max(baseSize, f.spareWindow, int(author.committedHere.rate*(shareBurst+f.pool.shares.stall).Seconds()))
+	limit := max(baseSize, f.spareWindow, author.getWindow(f.pool.shares.stall))
 	if window := &f.pool.congestion; f.now < window.windowUntil {
 		limit = min(limit, max(window.getWindow()/4, baseSize))
 	}

@@ -63,6 +63,12 @@ func (p *principal) updateAllowance(now, elapsed time.Duration, shareRate float6
 	p.allowedRate = p.committedHere.rate * shareRate / max(p.committed.rate, 1)
 }
 
+// getWindow returns what the principal may have in batches, by its recent rate. A leader can make commits slow, so stall extends that for a light principal.
+func (p *principal) getWindow(stall time.Duration) int {
+	rate := p.committedHere.rate
+	return int(max(rate*shareBurst.Seconds(), min(rate*(shareBurst+stall).Seconds(), minShareRate*shareBurst.Seconds())))
+}
+
 func (p *principal) getBurstSize() int { return int(p.allowedRate * shareBurst.Seconds()) }
 
 func (p *principal) refill(now time.Duration) {

@@ -136,7 +136,7 @@ func (b *selectionBuilder) rankNext(queue *principalQueue) bool {
 	if !b.meterNext(queue) {
 		return false
 	}
-	queue.head, queue.rank = queue.selected[queue.nextIndex], queue.orderedCharge
+	queue.head, queue.rank = queue.selected[queue.nextIndex], queue.orderedCharge+queue.nextCharge/2
 	return true
 }
 
