@@ -88,7 +88,8 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [client-api](client-api.md): The API and the Go client
 - [client-stability](client-stability.md): Probes and the retry budget, so that a client does not amplify a stall or an overload
 - [client-retries](client-retries.md): Draining refused calls, copies that do not help, a frozen leader's site, and withholding beside a Byzantine leader
-- [request-path](request-path.md): Batches, manifests and cuts, the options for each, and what keeps that design out of the product
+- [request-path](request-path.md): Batches, manifests and cuts, and the options for each
+- [shares](shares.md): Floods on the new request path, relayed cuts, and the reminders that overloaded a correct leader
 - [attacks-on-the-request-path](attacks-on-the-request-path.md): What the search found in batches, manifests and cuts, and both designs in the simulator
 - [load-reports](load-reports.md): Routing by the delay that members report, and why light clients collapsed in an overload
 - [client-routing](client-routing.md): Choosing a member, and hedging

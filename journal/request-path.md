@@ -1,6 +1,6 @@
 # A request path in which the leader only orders
 
-Status: built and not chosen yet. `experiments/request-path.patch` has the code, its tests and its manual. In this entry "the earlier design" is the product's.
+Status: chosen. `experiments/leader-proposals.patch` has what this entry calls "the earlier design". [shares](shares.md) has the later work on floods, relayed cuts and reminders, which replaced the origins' rules below.
 
 ## Problem
 
@@ -19,8 +19,8 @@ records where the built design departs from that review's rules. The patch's `do
 | How is a batch shown to be available? | Signed acknowledgements of a quorum | Of f + 1: one honest holder would serve 20 members for each of ten Byzantine origins. Unsigned vectors in heartbeats: they need a second round before a follower may time the leader, and an origin that equivocates across sequences can keep the leader from ever seeing f + 1 equal ones. By argument. |
 | Who verifies a manifest's QC? | The leader, a member that lacks the batches, and one that is about to time the leader | Everyone, from the cut: 31 origins at 20 manifests a second are 0.28 cores at each member, and 26 MB/s at the leader. By argument. |
 | How does a follower know the leader's window? | From its own highest commit QC, which it sends to the leader before it complains | A commit QC in each cut is 1.4 KB more for each member, and defeats the deferral of those QCs. |
-| How large is the window? | 8 cuts of up to 1,024 units, of which floods get 288 | 4 cuts of 512 units cap the council near 25,000 requests a second. The limit on floods gives about the same work ahead of a request. |
-| How do cuts travel? | Directly | Through relays, a relay is on a timed path. The price is that the leader sends 16.5 MB/s at 2,000 requests a second, against 8.4. |
+| How large is the window? | 8 cuts of up to 1,024 units, of which floods first got 288 | 4 cuts of 512 units cap the council near 25,000 requests a second. The limit on floods gives about the same work ahead of a request. |
+| How do cuts travel? | At first directly, and [now through relays](shares.md#the-leaders-bandwidth) | Directly, the leader sends 16.5 MB/s at 2,000 requests a second, against 8.4. |
 | Does the leader verify inline requests? | No. A forgery drops its group, and the leader penalizes the sender. | It would add a verification to every request's wait, and make the leader's work depend on the load. |
 | When are signatures verified? | When a cut names the batch, or with a backlog only when a selection reaches the request | On arrival: ten origins could have 125,000 signatures a second verified that no block needs. |
 | How can the builder depend on verification, which runs elsewhere? | `Select` assumes that unverified inputs are authentic, lists them, and runs again | Building on a worker would share the state machine between goroutines. |
@@ -43,7 +43,7 @@ The runs of `test/overload` have ten members on two cores, four times the capaci
 | Also shed at its second halving | 4.8 s | 0.16 s |
 | A closed window no longer extends itself, and only a sustained excess over the share counts | 13.1 s | 2.0 s |
 | It extends itself while T is stretched | 4.8 s | 1.8 s |
-| Also a share of at most a sixteenth of the blocks, as now | 5.1 s | 0.23 s |
+| Also a share of at most a sixteenth of the blocks | 5.1 s | 0.23 s |
 
 - **I expected selection by principal to make floods harmless, and it only makes them fair.** On 31 members that share 32 cores, ten floods took all the CPU, because every member received, parsed and selected from every origin's
   backlog. With one censoring leader the longest wait was 9.4 s, against 1.7 s before. The review had deleted the prototype's adaptive window, and a window had to come back, now for each principal.
@@ -88,7 +88,7 @@ The patch ports the simulator, and 160 seeds of faults passed on an early versio
 - Obsolete inputs were verified.
 - An expired cut waited for the whole timeout.
 
-## Before it can be chosen
+## Open points when it was first built
 
 These tests of `internal/sim` failed at their last run, which preceded the last changes of the pool:
 

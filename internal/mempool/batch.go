@@ -163,7 +163,8 @@ func (p *Pool) ListBatches() (batches []*wire.Batch) {
 }
 
 // TakeBatch adds a batch from the queues to ListBatches, and returns it, or nil. newBatch makes its message.
-func (p *Pool) TakeBatch(newBatch func(wire.Inputs) *wire.Batch) *wire.Batch {
+// The batch also takes the inline inputs that are in no block after inlineTimeout.
+func (p *Pool) TakeBatch(inlineTimeout time.Duration, newBatch func(wire.Inputs) *wire.Batch) *wire.Batch {
 	if !p.HasQueue() {
 		p.congestion.blockedAt = 0
 		return nil
@@ -178,8 +179,10 @@ func (p *Pool) TakeBatch(newBatch func(wire.Inputs) *wire.Batch) *wire.Batch {
 		filler.manifestSize += int(live.message.GetID().Size)
 	}
 	filler.spareWindow = p.getSpareWindow()
-	for i := range p.queues {
-		filler.fill(&p.queues[i])
+	filler.fillFromQueues()
+	if len(added.items) > 0 && len(p.inline) > 0 {
+		p.ExpireInline(inlineTimeout)
+		filler.fillFromQueues()
 	}
 	p.congestion.observeWindow(filler.now, filler.isWindowClosed)
 	if filler.hasThrottled {
@@ -225,6 +228,12 @@ type batchFiller struct {
 	size, manifestSize           int
 	spareWindow                  int
 	isWindowClosed, hasThrottled bool
+}
+
+func (f *batchFiller) fillFromQueues() {
+	for i := range f.pool.queues {
+		f.fill(&f.pool.queues[i])
+	}
 }
 
 // fill takes one item of each principal in turn, until none has one that it may add.

@@ -63,7 +63,7 @@ func (h *harness) submitMany(count int, spec statetest.RequestSpec, inlineRate f
 
 // takeBatch returns the inputs of the next batch, which the next cut names.
 func (h *harness) takeBatch() wire.Inputs {
-	batch := h.TakeBatch(func(inputs wire.Inputs) *wire.Batch { return wire.NewBatch(wire.ViewID{}, 0, inputs) })
+	batch := h.TakeBatch(inlineTimeout/2, func(inputs wire.Inputs) *wire.Batch { return wire.NewBatch(wire.ViewID{}, 0, inputs) })
 	if batch == nil {
 		return nil
 	}
@@ -107,6 +107,16 @@ func TestInputGoesInlineOnceAndIsBatchedUnlessABlockOrdersIt(t *testing.T) {
 	require.Equal(t, "the batches that the new view must name", len(h.ListBatches()), 2)
 	h.commit(inputs...)
 	require.Equal(t, "the inputs and batches after the commit", h.Len()+len(h.ListBatches())+h.size+h.unbuiltInlineSize, 0)
+}
+
+func TestBatchTakesAlongTheInlineInputsThatAreNearlyLate(t *testing.T) {
+	h := newHarness(t)
+	h.submitMany(1, statetest.RequestSpec{}, allowsInline)
+	h.TakeInline()
+	h.now += inlineTimeout / 2
+	require.Equal(t, "the batched inputs while no other waits", len(h.takeBatch()), 0)
+	h.submitMany(1, statetest.RequestSpec{PrincipalIndex: 1}, forbidsInline)
+	require.Equal(t, "the batched inputs beside another", len(h.takeBatch()), 2)
 }
 
 func TestPrincipalWithABacklogLeavesTheInlineRoomToOthers(t *testing.T) {

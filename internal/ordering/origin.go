@@ -56,6 +56,9 @@ func (o *Orderer) Submit(input *state.Input) error {
 	return o.config.Pool.Submit(input, o.getInlineRate())
 }
 
+// getInlineTimeout is how long an inline input may be in no block.
+func (o *Orderer) getInlineTimeout() time.Duration { return 2 * o.timing.Delay }
+
 func (o *Orderer) getInlineRate() float64 {
 	return maxInlineRate / float64(max(o.timing.CutFanOut, 1))
 }
@@ -84,7 +87,9 @@ func (o *Orderer) sendInputs() {
 		return
 	}
 	isOutdated := o.config.Pool.TakeShrinkage() || own.manifest == nil && o.config.Pool.CountUnnamedBatches() > 0
-	added := o.config.Pool.TakeBatch(func(inputs wire.Inputs) *wire.Batch { return wire.NewBatch(o.view.id, o.config.Self, inputs) })
+	// A longer interval must not add to the time that a dropped inline input has lost.
+	inlineTimeout := o.getInlineTimeout() - max(o.getSharedBatchInterval()-minBatchInterval, 0)
+	added := o.config.Pool.TakeBatch(inlineTimeout, func(inputs wire.Inputs) *wire.Batch { return wire.NewBatch(o.view.id, o.config.Self, inputs) })
 	own.isBlocked = added == nil
 	if added != nil || isOutdated || o.isManifestObsolete() {
 		o.sendManifest(added)
@@ -120,7 +125,10 @@ func (o *Orderer) sendManifest(added *wire.Batch) {
 	if !own.hasRoom(manifest, 1) { // the peers have none either, and would ignore the batch
 		added = nil
 	}
-	nextAt := o.now + max(getBatchInterval(own.getUnsentSize(manifest)), o.getSharedBatchInterval())
+	nextAt := o.now + getBatchInterval(own.getUnsentSize(manifest))
+	if added != nil {
+		nextAt = max(nextAt, o.now+o.getSharedBatchInterval())
+	}
 	o.view.origin = originState{manifest: manifest, hash: manifest.Hash(), sentAt: o.now, nextBatchAt: nextAt, earliestBatchAt: nextAt}
 	if o.config.Pool.CountUnnamedBatches() >= maxUnnamedBatchCount {
 		o.view.origin.nextBatchAt = o.now + o.timing.Late

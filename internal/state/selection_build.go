@@ -140,8 +140,8 @@ func (b *selectionBuilder) rankNext(queue *principalQueue) bool {
 	return true
 }
 
-// orderExcess always continues with the principal whose charge is lowest, so a costly first input goes before a flood's further ones.
-// It reports whether an input remains.
+// orderExcess always continues with the principal whose charge is lowest halfway through its next input. So neither a costly
+// first input nor a busy principal's further ones keep the other out. It reports whether an input remains.
 func (b *selectionBuilder) orderExcess(queues queueHeap) (hasBacklog bool) {
 	if b.isBlockFull {
 		return true
