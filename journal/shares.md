@@ -29,6 +29,9 @@ The estimate of the capacity took four attempts. `TestFloodingPrincipalIsLimited
 | The highest of the rates during each slow block | 5,487 to 7,007, since short samples are noisy |
 | **A moving average of those rates**, and at least two thirds of its peak | Within the limits |
 
+An empty token bucket at the start, and a batch only every 400 ms, trapped the busiest honest principal once a catch-up had throttled it: each refusal extended the throttle. That took the p99 of `small_on_slow_hosts` to 564 ms.
+The bucket now starts full, and only a principal that empties it waits for those batches.
+
 ## What failed in the builder
 
 - **Verifying every new batch ahead** put up to 2,048 signatures before each block at the start of a flood. One principal's flood then delayed others by 261 ms, against a limit of 100. `Forecast` verifies about one block.

@@ -271,7 +271,7 @@ func (f *batchFiller) mayAdd(next *item) bool {
 		return true
 	case author.overdueSize > baseSize:
 		return false
-	case author.isThrottled(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
+	case author.isAtLimit(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
 		return false
 	}
 	limit := max(baseSize, f.spareWindow, author.getWindow(f.pool.shares.stall))
@@ -293,7 +293,7 @@ func (f *batchFiller) add(next *item) {
 	f.pool.addBatchedSize(next.principal, next.size)
 	f.batch.items = append(f.batch.items, next)
 	f.batch.liveCount++
-	f.hasThrottled = f.hasThrottled || next.principal.isThrottled(f.now) && !next.isExempt(0)
+	f.hasThrottled = f.hasThrottled || next.principal.isAtLimit(f.now) && !next.isExempt(0)
 	f.size += next.size
 	f.manifestSize += next.size
 }

@@ -14,7 +14,7 @@ const (
 	congestedBlockCount = 32
 	// A principal is throttled for throttleDuration after it was over its share, or was refused for that.
 	throttleDuration = time.Second
-	// throttledBatchInterval separates the small batches of throttled principals, since each batch costs every member a signature.
+	// throttledBatchInterval separates the small batches of principals at their limit, since each batch costs every member a signature.
 	throttledBatchInterval = shareBurst
 )
 
@@ -49,7 +49,7 @@ func (p *principal) isThrottled(now time.Duration) bool { return now < p.throttl
 
 func (p *Pool) throttle(now time.Duration, author *principal) {
 	if !author.isThrottled(now) {
-		author.credit, author.creditedAt = 0, now
+		author.credit, author.creditedAt = float64(max(2*author.getBurstSize()-author.charge, 0)), now
 	}
 	author.throttledUntil, p.shares.activeUntil = now+throttleDuration, now+throttleDuration
 }
@@ -71,6 +71,18 @@ func (p *principal) getWindow(stall time.Duration) int {
 
 func (p *principal) getBurstSize() int { return int(p.allowedRate * shareBurst.Seconds()) }
 
+// isAtLimit reports that the principal uses up its allowance. One that is throttled for a catch-up, and sends less, does not.
+func (p *principal) isAtLimit(now time.Duration) bool {
+	return p.isThrottled(now) && p.credit < float64(p.getBurstSize())/2
+}
+
+func (p *principal) getHeldLimit(now time.Duration) int {
+	if p.isAtLimit(now) {
+		return p.getBurstSize()
+	}
+	return 2 * p.getBurstSize()
+}
+
 func (p *principal) refill(now time.Duration) {
 	p.credit, p.creditedAt = min(p.credit+p.allowedRate*(now-p.creditedAt).Seconds(), float64(p.getBurstSize())), now
 }
@@ -82,7 +94,7 @@ func (p *Pool) chargeCredit(now time.Duration, added *item) bool {
 		return true
 	}
 	author.refill(now)
-	if author.size > 0 && (author.credit <= 0 || author.charge > author.getBurstSize()) {
+	if author.size > 0 && (author.credit <= 0 || author.charge > author.getHeldLimit(now)) {
 		p.throttle(now, author)
 		return false
 	}

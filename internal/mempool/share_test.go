@@ -127,6 +127,19 @@ func TestBacklogOfAStallThrottlesNobody(t *testing.T) {
 	}
 }
 
+func TestThrottledPrincipalWithinItsShareIsNeitherRefusedNorDelayed(t *testing.T) {
+	h := newHarness(t)
+	load := traffic{offeredCounts: []int{5}, originCount: 5, lightCount: 10}
+	h.measureRates(load, true)
+	h.nextThrottledBatchAt = h.now + time.Minute
+	h.throttle(h.now, h.principals["eng-0"])
+	inputs := h.submitMany(5, statetest.RequestSpec{}, forbidsInline)
+	require.Equal(t, "the batch", len(h.takeBatch()), 5)
+	h.commit(inputs...)
+	require.Equal(t, "the rate", h.measureRates(load, true)[0], 250)
+	require.Equal(t, "the principal is still throttled", h.principals["eng-0"].isThrottled(h.now), false)
+}
+
 func TestQueueThatTheBlocksDoNotDrainIsShed(t *testing.T) {
 	h := newHarness(t)
 	h.commit()

@@ -24,9 +24,11 @@ const (
 )
 
 // getExcessLimit returns what backlogCount principals, whose part of baseTotal is backlogBase, may add to a block. In all they
-// get baseCharge each and half of what the others have, and at least what ten floods do.
+// get baseCharge each and half of what the others have, and at least what ten floods do. In a large block that half rises towards
+// the whole, since the busiest principals and the costly requests are nearly half of an honest load.
 func getExcessLimit(baseTotal, backlogCount, backlogBase int) int {
-	return max(backlogCount*baseCharge+max((baseTotal-backlogBase)/2, baseCharge), (floodCount+1)*baseCharge) - backlogBase
+	otherTotal := baseTotal - backlogBase
+	return max(backlogCount*baseCharge+max(otherTotal/2, otherTotal-floodCount*baseCharge/2, baseCharge), (floodCount+1)*baseCharge) - backlogBase
 }
 
 // Source is the candidates for which one member answers. A forgery drops the rest of them from the block.
