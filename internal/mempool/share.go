@@ -122,10 +122,11 @@ func (p *Pool) updateShares(now time.Duration) {
 		}
 	}
 	shareRate := float64(share) / elapsed.Seconds()
-	for _, author := range p.principals {
+	for name, author := range p.principals {
 		author.updateAllowance(now, elapsed, shareRate)
-		// A principal that the blocks cannot give even its share has no debt, but a queue.
-		if author.charge > maxDebt+int(shareRate*shareBurst.Seconds()) && author.overdueSize > 0 && now < meter.activeUntil {
+		// A principal that the blocks cannot give much more than its share has little debt, but a queue.
+		isContending := meter.debts[name] > 0 || author.overdueSize > 0
+		if meter.debts[name]+author.charge > maxDebt+int(shareRate*shareBurst.Seconds()/2) && isContending && now < meter.activeUntil {
 			p.throttle(now, author)
 		}
 	}
