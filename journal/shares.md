@@ -32,12 +32,15 @@ The estimate of the capacity took four attempts. `TestFloodingPrincipalIsLimited
 An empty token bucket at the start, and a batch only every 400 ms, trapped the busiest honest principal once a catch-up had throttled it: each refusal extended the throttle. That took the p99 of `small_on_slow_hosts` to 564 ms.
 The bucket now starts full, and only a principal that empties it waits for those batches.
 
+A least share of 350 units a second with a tolerance of 70 units throttled the busiest honest principal at 2,300 requests a second, and `TestProgressSmallFlood` refused up to 224 honest requests. They are now 375 and 150, and the tolerance includes what the origin holds.
+
 ## What failed in the builder
 
 - **Verifying every new batch ahead** put up to 2,048 signatures before each block at the start of a flood. One principal's flood then delayed others by 261 ms, against a limit of 100. `Forecast` verifies about one block.
 - **An excess that vanishes at ten principals with a backlog starved honest fleets.** With `--redeem 0.9`, 2% of the requests cost 37 to 73 units. On a host that lost 3.6 cores, 2,028 of 23,892 calls failed, probably because ten of them waited at once.
   The limit now counts what those principals really got.
 - Ranking the excess by the total before the next input, by the total after it, or halfway gave a p99 of 2.2 s, 1.5 s and 0.7 to 2.2 s in `TestReviewOverloadBesideAFlood`. The first lets costly floods keep out a busy principal, and the second lets small floods keep out a fleet.
+- Half of the light principals' charges is too little for the others, which are 45% of an honest load with fleets: at 5,000 requests a second with redemptions, 7 to 9% of the calls timed out. In a large block they now get nearly as much as the light ones.
 - A stop for any request that three blocks had passed over left a busy principal 16 units a round trip. It now takes more than 16 such units.
 
 Skipping the batches that a block's ancestors have ordered took `Select` from 7.1% to 3.7% of the members' CPU time in `censor-colluders`.

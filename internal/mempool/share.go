@@ -18,7 +18,8 @@ const (
 	targetUtilization = 0.55
 	targetDriftRate   = 0.05
 	// No share is below minShareRate units a second, so Byzantine members that make commits slow cannot throttle a principal within that.
-	minShareRate = 350
+	// The busiest principal of an incident has about 300.
+	minShareRate = 375
 	// sharePeriod is the least time between two updates of the shares.
 	sharePeriod = 100 * time.Millisecond
 	// shareBurst is how far a principal may be ahead of its share, and the time over which rates are averaged.
@@ -110,23 +111,21 @@ func (p *Pool) updateShares(now time.Duration) {
 		return
 	}
 	meter.finishPeriod(now)
-	share, maxDebt := meter.computeShare(elapsed), int(minShareRate*(shareBurst/2+meter.stall).Seconds())
+	share := meter.computeShare(elapsed)
+	shareRate := float64(share) / elapsed.Seconds()
+	maxDebt := int(minShareRate*(shareBurst/2+meter.stall).Seconds() + shareRate*shareBurst.Seconds()/2)
 	for name, debt := range meter.debts {
 		if debt <= share {
 			delete(meter.debts, name)
-			continue
-		}
-		meter.debts[name] = min(debt-share, maxDebt+share)
-		if debt-share > maxDebt && now < meter.activeUntil {
-			p.throttle(now, p.findOrAddPrincipal(name))
+		} else {
+			meter.debts[name] = min(debt-share, maxDebt+1)
 		}
 	}
-	shareRate := float64(share) / elapsed.Seconds()
 	for name, author := range p.principals {
 		author.updateAllowance(now, elapsed, shareRate)
 		// A principal that the blocks cannot give much more than its share has little debt, but a queue.
-		isContending := meter.debts[name] > 0 || author.overdueSize > 0
-		if meter.debts[name]+author.charge > maxDebt+int(shareRate*shareBurst.Seconds()/2) && isContending && now < meter.activeUntil {
+		debt := meter.debts[name]
+		if (debt > 0 || author.overdueSize > 0) && debt+author.charge > maxDebt && now < meter.activeUntil {
 			p.throttle(now, author)
 		}
 	}
