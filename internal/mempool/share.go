@@ -113,7 +113,7 @@ func (p *Pool) updateShares(now time.Duration) {
 	meter.finishPeriod(now)
 	share := meter.computeShare(elapsed)
 	shareRate := float64(share) / elapsed.Seconds()
-	maxDebt := int(minShareRate*(shareBurst/2+meter.stall).Seconds() + shareRate*shareBurst.Seconds()/2)
+	maxDebt := int(minShareRate * (shareBurst + meter.stall).Seconds())
 	for name, debt := range meter.debts {
 		if debt <= share {
 			delete(meter.debts, name)

@@ -244,7 +244,7 @@ func (o *Orderer) Advance() {
 // Tick runs the timers. The caller calls it each peers.TickInterval while IsActive, and otherwise with its heartbeats.
 func (o *Orderer) Tick() {
 	o.readClock()
-	o.config.Pool.ExpireInline(2 * o.timing.Delay)
+	o.config.Pool.ExpireInline(o.getInlineTimeout())
 	o.acceptCuts()
 	o.resendManifest()
 	o.fetchMissing()
