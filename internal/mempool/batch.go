@@ -269,7 +269,7 @@ func (f *batchFiller) mayAdd(next *item) bool {
 	switch {
 	case next.isExempt(0):
 		return true
-	case author.overdueSize > baseSize:
+	case author.overdueSize > baseSize/2:
 		return false
 	case author.isAtLimit(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
 		return false
