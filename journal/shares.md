@@ -27,7 +27,7 @@ The estimate of the capacity took four attempts. `TestFloodingPrincipalIsLimited
 |---|---|
 | A moving average of the committed rate | 1,050 to 2,471, since it lags when the congestion is found early |
 | The highest of the rates during each slow block | 5,487 to 7,007, since short samples are noisy |
-| **A moving average of those rates**, and at least two thirds of its peak | Within the limits |
+| **A moving average of those rates**, each over at least 100 ms, and at least two thirds of its peak | Within the limits |
 
 An empty token bucket at the start, and a batch only every 400 ms, trapped the busiest honest principal once a catch-up had throttled it: each refusal extended the throttle. That took the p99 of `small_on_slow_hosts` to 564 ms.
 The bucket now starts full, and only a principal that empties it waits for those batches.
@@ -41,9 +41,11 @@ A least share of 350 units a second with a tolerance of 70 units throttled the b
   The limit now counts what those principals really got.
 - Ranking the excess by the total before the next input, by the total after it, or halfway gave a p99 of 2.2 s, 1.5 s and 0.7 to 2.2 s in `TestReviewOverloadBesideAFlood`. The first lets costly floods keep out a busy principal, and the second lets small floods keep out a fleet.
 - Half of the light principals' charges is too little for the others, which are 45% of an honest load with fleets: at 5,000 requests a second with redemptions, 7 to 9% of the calls timed out. In a large block they now get nearly as much as the light ones.
-- A stop for any request that three blocks had passed over left a busy principal 16 units a round trip. It now takes more than 16 such units.
+- A stop for any request that three blocks had passed over left a busy principal 16 units a round trip. It now takes more than 8 such units.
 
 Skipping the batches that a block's ancestors have ordered took `Select` from 7.1% to 3.7% of the members' CPU time in `censor-colluders`.
+
+The simulator's limits for the start of a flood leave little margin, and the last constants were chosen with them: over these changes `small_on_slow_hosts` ranged from 384 to 572 ms.
 
 ## The leader's bandwidth
 
@@ -58,7 +60,7 @@ A reminder now lists the entries, the leader asks for what it lacks, and the cou
 
 ## Results
 
-These are runs of `bulwark-lab scenario run NAME` with 31 members on one machine of 32 cores, without the change to the reminders. They leave out the runs in which the host withheld over 10 core-seconds; `censor-colluders` had 3.1 s in one of those, before the smaller blocks.
+These are runs of `bulwark-lab scenario run NAME` with 31 members on one machine of 32 cores, before the change to the reminders and the last tuning of the shares. They leave out the runs in which the host withheld over 10 core-seconds; `censor-colluders` had 3.1 s in one of those, before the smaller blocks.
 
 | `censor-colluders` | Longest wait | Median | Median of the last second |
 |---|---|---|---|

@@ -7,7 +7,7 @@ import (
 
 // Every member receives and parses every batch. So a flood must wait at its origins, or be refused there.
 const (
-	// A principal adds nothing above baseSize to the batches while overdueBlockCount blocks have passed over one of its inputs.
+	// A principal adds nothing to the batches while overdueBlockCount blocks have passed over more than baseSize / 2 of its inputs.
 	// Blocks, unlike time, do not pass in a stall or under a slow leader.
 	overdueBlockCount = 3
 	// An input that congestedBlockCount blocks have passed over shows a congestion, however fast they commit. No lone burst takes that many.

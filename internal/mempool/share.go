@@ -15,7 +15,7 @@ const (
 	// The heavyCount busiest principals share a budget, which is at least what all the others use. It brings the council to
 	// targetUtilization of its rate in the congestion. That target then grows by targetDriftRate a second.
 	heavyCount        = 10
-	targetUtilization = 0.55
+	targetUtilization = 0.5
 	targetDriftRate   = 0.05
 	// No share is below minShareRate units a second, so Byzantine members that make commits slow cannot throttle a principal within that.
 	// The busiest principal of an incident has about 300.
@@ -66,10 +66,11 @@ func (m *rateMeter) finishPeriod(elapsed time.Duration) {
 // and the disks explain. The council was then busy for all of that time, so what it has committed meanwhile shows its capacity.
 func (p *Pool) MarkCongested(latency time.Duration) {
 	meter, now, total := &p.shares, p.getNow(), 0
-	// The work on the first of those blocks may have begun at the commit before it.
-	startedAt := now - 2*latency
+	// A sample of one or two blocks is noise. The work on the first may have begun at the commit before it.
+	window := max(latency, sharePeriod)
+	startedAt := now - 2*window
 	for _, commit := range meter.commits {
-		if commit.committedAt > now-latency {
+		if commit.committedAt > now-window {
 			total += commit.charge
 		} else {
 			startedAt = max(startedAt, commit.committedAt)

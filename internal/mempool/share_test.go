@@ -71,8 +71,8 @@ func TestFloodUsesSpareCapacityUntilACongestion(t *testing.T) {
 	load := traffic{offeredCounts: []int{100}, originCount: 10}
 	require.Equal(t, "the rate without a congestion", h.measureRates(load, false)[0], 10_000)
 	h.MarkCongested(slowLatency)
-	if rate := h.measureRates(load, false)[0]; rate < 5000 || rate > 6500 {
-		t.Errorf("the flood has %d units a second after a congestion at 10,000, expected about 5,500", rate)
+	if rate := h.measureRates(load, false)[0]; rate < 4500 || rate > 6000 {
+		t.Errorf("the flood has %d units a second after a congestion at 10,000, expected about 5,000", rate)
 	}
 	h.measureRates(traffic{offeredCounts: []int{1}, originCount: 1}, false)
 	require.Equal(t, "the rate after a pause", h.measureRates(load, false)[0], 10_000)
@@ -90,7 +90,7 @@ func TestFloodsShareTheBudgetAndSpareAPrincipalWithinItsShare(t *testing.T) {
 			require.Equal(t, "the rate of the principal within minShareRate", rates[0], 300)
 			for _, rate := range rates[1:] {
 				if rate < minShareRate || rate > 700 {
-					t.Errorf("the floods have %v of 1,000 units a second, expected about 500 each", rates[1:])
+					t.Errorf("the floods have %v of 1,000 units a second, expected about 450 each", rates[1:])
 					break
 				}
 			}
