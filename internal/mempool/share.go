@@ -15,7 +15,7 @@ const (
 	// The heavyCount busiest principals share a budget, which is at least what all the others use. It brings the council to
 	// targetUtilization of its rate in the congestion. That target then grows by targetDriftRate a second.
 	heavyCount        = 10
-	targetUtilization = 0.5
+	targetUtilization = 0.53
 	targetDriftRate   = 0.05
 	// No share is below minShareRate units a second, so Byzantine members that make commits slow cannot throttle a principal within that.
 	// The busiest principal of an incident has about 300.

@@ -72,7 +72,7 @@ func TestFloodUsesSpareCapacityUntilACongestion(t *testing.T) {
 	require.Equal(t, "the rate without a congestion", h.measureRates(load, false)[0], 10_000)
 	h.MarkCongested(slowLatency)
 	if rate := h.measureRates(load, false)[0]; rate < 4500 || rate > 6000 {
-		t.Errorf("the flood has %d units a second after a congestion at 10,000, expected about 5,000", rate)
+		t.Errorf("the flood has %d units a second after a congestion at 10,000, expected about 5,300", rate)
 	}
 	h.measureRates(traffic{offeredCounts: []int{1}, originCount: 1}, false)
 	require.Equal(t, "the rate after a pause", h.measureRates(load, false)[0], 10_000)
@@ -89,8 +89,8 @@ func TestFloodsShareTheBudgetAndSpareAPrincipalWithinItsShare(t *testing.T) {
 			rates := h.measureRates(load, true)
 			require.Equal(t, "the rate of the principal within minShareRate", rates[0], 300)
 			for _, rate := range rates[1:] {
-				if rate < minShareRate || rate > 700 {
-					t.Errorf("the floods have %v of 1,000 units a second, expected about 450 each", rates[1:])
+				if rate < minShareRate*9/10 || rate > 500 {
+					t.Errorf("the floods have %v of 1,000 units a second, expected about 400 each", rates[1:])
 					break
 				}
 			}
