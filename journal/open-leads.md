@@ -37,6 +37,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - The cost of a change does not count the grants and keys that a changed principal already has.
 - A member that was down during a deletion and returns under a legal hold keeps its earlier start. It reports the segments that it had evicted, and the others have deleted, as damaged until the hold ends.
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
+- In the only run of a backfill at 62 MB/s under load, the p99 rose from 40 to 59 ms. The members shared a disk and a busy host with the S3 server, and the cause is not diagnosed.
+- `bulwark-lab history --redeem` writes at most 57,000 entries a second on 32 cores, so no backfill or set of shards has been measured on a log of over 9 million entries.
 - A shard of a quiet council starts in up to 26 s, probably to hash the states between two kept snapshots.
 - `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
 - A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.

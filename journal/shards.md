@@ -19,3 +19,5 @@ A log of an earlier release has no kept snapshots. Each member first asks its pe
 **Measured.** With a snapshot for every four segments the worst start took 18 s of one core. With one for every two it takes [11.7 s](../docs/audit.md#measurements), against a target of 10 s, and the snapshots take 2.8% of the log
 when approvals are redeemed. One for every segment would double that share, on every member's disk. Of the start, 37% verifies frames, 26% computes the digests of the states in between, and 25% applies entries.
 A size hint for the encoding of a snapshot cut its share from 20% to 14%, which was within the noise of the total. Skipping those digests would probably shorten the 26 s of a quiet council, but `--from` would then check less.
+
+On 32 idle cores the start takes 8.2 s, and 32 shards of 9 million entries reach 0.37 of linear. A core beside 31 others runs at 0.71 of its own speed, so longer shards would probably miss 0.8 on that machine too.
