@@ -24,6 +24,25 @@ Three of these have one shape. Up to f honest members cannot go on, and the othe
 Asking for the commit QC of an excess cut at once, with a timeout that is shorter by d, did not shorten any wait of the search's findings, and was dropped.
 [One bound is still exceeded](bugs/consensus/nearly-late-leader-stays.md) that the earlier design met.
 
+## The searches
+
+The code changed after each search, so none of 30 minutes has run on the final one. No run violated a safety check, and neither did 500 further safety seeds or 300 with stalls.
+
+| Seed | Duration and cores | Runs | Findings besides the p99 of a leader that stays |
+|---|---|---|---|
+| 7001 | 12 minutes on 3 | 1,007 | The members in a later view; the earlier client's late copies; three handovers that a fence forced |
+| 7003 | 10 minutes on 3 | 1,160 | The 48 cuts; the replaced leader; late copies after a stall |
+| 7004 | 21 minutes on 3 | 1,981 | The censorship; late copies after a stall or an overload; a principal's window that collapsed behind slow commits; the two below |
+| 7005 | SEVEN |
+
+Two findings remain:
+
+- If the only honest member of a light client's pool restarts and the others withhold its calls, the client waits for that member's catch-up, and does not leave the pool.
+  The wait was 1.4 s against a bound of 1 s. `TestCallLeavesAPoolWhoseHonestMemberRestarts` is its expected failure.
+- A handover to the preferred site crossed a seal, and was repeated in the next epoch. The run scored that as the replacement of a correct leader, which is a fault of the scoring. It was seen once.
+
+A search with `--stability` ran out of its 16 GB after two minutes with six workers. Its one finding was a wait of 253 ms against 250, 3 s after 45,000 requests a second, which was not traced.
+
 ## Both designs in the simulator
 
 `BenchmarkBattery` has 31 members with 2 cores each. Each cell is one run of seed 1, with gateways and then with 1,000 light clients. The new design is that of `e7e11faa`, which sent every cut directly.

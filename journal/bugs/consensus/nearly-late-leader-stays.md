@@ -15,6 +15,8 @@ These are simulated runs of seven members at 100 requests a second. The leader d
 | 200 ms | Not run | 634 ms, at 300 a second | 437 ms |
 | 150 ms, and no cuts to f members | Replaced | Not run | **528 ms**; the longest wait is 613 ms |
 
+The search also found a p99 of 759 ms, with light clients whose calls Byzantine members withhold, under a leader that closes its connections to f + 1 members. Dropping inline requests beside withheld calls gave 526 ms.
+
 **What helped.** An origin with four batches in no cut added only one in each T, and a slow leader kept it in that state. The limit is now eight, and ends as soon as a cut names one.
 
 **Options that were not built:**
