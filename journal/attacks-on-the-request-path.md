@@ -33,7 +33,6 @@ The code changed after each search, so none of 30 minutes has run on the final o
 | 7001 | 12 minutes on 3 | 1,007 | The members in a later view; the earlier client's late copies; three handovers that a fence forced |
 | 7003 | 10 minutes on 3 | 1,160 | The 48 cuts; the replaced leader; late copies after a stall |
 | 7004 | 21 minutes on 3 | 1,981 | The censorship; late copies after a stall or an overload; a principal's window that collapsed behind slow commits; the two below |
-| 7005 | SEVEN |
 
 Two findings remain:
 
