@@ -93,6 +93,29 @@ The other scenarios alternated with `e7e11faa`. The last column ran 20 minutes l
 The new path is better in overloads and in every attack but `censor-colluders`. The earlier design uses fewer cores, and on two of three councils had a lower p99 with redemptions and reached a higher rate within 250 ms.
 The relayed cuts lowered the median with redemptions by a third. They may have cost capacity and waits beside a censor, but those runs did not alternate.
 
+## After the choice
+
+The [manual's table](../docs/performance-machines.md#scenarios) is of `c3068164` on three new councils, and is worse than that of `9af4fe62` above in nearly every row. To tell the code from the hosts, the two then alternated on those same councils.
+
+| Scenario | Measure | `9af4fe62` | `c3068164` |
+|---|---|---|---|
+| `steady --redeem 0.9` | p50 | 163, 166, 129 | 159, 145, 149 |
+| | p99 | 1,654, over 1% failed, 340 | Over 1% failed, 552, 536 |
+| | View changes | 0, 1, 0 | 0, 2, 0 |
+| `overload` | Certificates a second | 14,438, 15,555, 14,849 | 12,972, 15,541, 13,127 |
+| `leader-site-frozen-peak` | Longest wait | 63 calls failed, 907, 133 failed | 1,460, 4,214, 814 failed |
+| | View changes | 1, 1, 1 | 1, 2, 2 |
+| `withhold-slow-colluders` | Longest wait | 2,063, 1,003, 3,093 | 8,577, 1,235, 6,392 |
+| | View changes | 4, 1, 4 | 1, 1, 4 |
+
+The run with 4,214 ms is invalid: the leader changed as the fault began, so the machines paused different sites.
+
+- **Most of the difference is the hosts.** The older commit is much worse on them too, and failed calls here that it had not failed before. The earlier design did not run on these machines.
+- The later commit had the longer wait beside withholding members on all three councils, and an eighth fewer certificates on two. That may be a regression, and is not traced.
+- The fixes did not stop the wrong view changes.
+- In these runs of `leader-site-frozen-peak`, every call over 2 s was of the busiest principal, which sends 1,040 a second. Members refused it for overload after the failover.
+  In one run of the manual's table, the frozen site's gateway also sent none of 1,394 calls, "because the client has a backlog".
+
 ## The large run as a scenario
 
 The lab had no auditors, no long log on separate machines and no way to survive a real power loss. [`incident`](../docs/scenarios.md#the-incident) adds them to `scenario join`.

@@ -24,6 +24,8 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- Beside withholding members, `c3068164` had longer waits than `9af4fe62` in [three alternating runs of three](machine-for-each-member.md#after-the-choice). It is not traced.
+- After a cut-off of 30 s, client machines with one core and 36 clients [stayed slow for 30 to 40 s](machine-for-each-member.md#101-machines). The 2,000 clients of that run ended with about 1,500 connections at each member.
 - The lab's dispatcher [falls behind](load-reports.md#what-a-light-clients-call-costs) by the timeout when its process is short of CPU, which understates the throughput of light clients. Arrivals that are generated ahead and taken without a lock were not tried.
 - A load report does not cover a principal's own backlog, so light clients copy such calls to their whole pool until each member has refused that principal. A query by digest would avoid that, and the second delay of a withheld call.
 - A client's pool has one honest member at least. If that restarts while the others withhold, calls wait for it: 1.4 s in a simulated council of four. The client does not turn to members outside its pool.
