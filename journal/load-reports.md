@@ -74,6 +74,7 @@ The rule about deadlines helps most there. A thousand clients on their own machi
 | A busy client tries one member after another. | Four of five withheld, and 141 calls were slow, against a limit of 60. | Each member gets one new call at once: 59. |
 | Submissions are held for 400 ms. | The held calls of 20 clients were a second overload: 750 ms against 500. | 200 ms, and only at 15 calls a second |
 | The limit on active calls also applies while members report an overload. | Calls from the end of the overload waited 2.5 s behind its backlog. Members that refuse promptly need no such limit. | Only late answers start it. |
+| The pool counts as late until a call is timely. | A gateway at peak load has no timely call, so the limit outlasted its cause. That probably failed 1,394 calls after a site froze, in a run on separate machines. | While the limit applies, the client probes a member every 200 ms. The figures above are from before this. |
 | A connection is closed after 3.25 s of silence. | A member that answered after 4 s never got to answer. | The client first tests a new connection. |
 | Every copy needs a report, except one in 3 s on a fast council. | Under a leader that is always nearly late, the p99 of clients with two calls was 521 ms, against 450. | A client with few calls has two tokens: 342 ms. Another such strategy still has 463 ms. |
 | A report's delay postpones the next query for 10 s. | After a slow period, a withheld call waited 0.85 s for its copy. | After 1 s it counts for 400 ms. |

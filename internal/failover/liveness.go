@@ -78,6 +78,23 @@ func (r *Router) GetOwnDelay() time.Duration {
 	return 4 * r.ownLag
 }
 
+// refreshOwnLag probes the pool's members in turn while all have answered late. Otherwise a client whose calls succeed would never learn that this has ended.
+func (r *Router) refreshOwnLag(now time.Time) {
+	if r.GetOwnDelay() == 0 || now.Sub(r.lagProbedAt) < wholePoolAge {
+		return
+	}
+	var oldest *Endpoint
+	for _, e := range r.ranking {
+		if e.IsReady() && e.probedAt.IsZero() && (oldest == nil || e.stream.report.queriedAt.Before(oldest.stream.report.queriedAt)) {
+			oldest = e
+		}
+	}
+	if oldest != nil {
+		r.lagProbedAt = now
+		oldest.sendProbe(now)
+	}
+}
+
 func (r *Router) finishProbe(e *Endpoint, now time.Time) {
 	if !e.probedAt.IsZero() {
 		e.probeLag = r.measureProbe(e, now)
@@ -96,6 +113,7 @@ func (r *Router) recordResponse(e *Endpoint, now time.Time) {
 
 // checkLiveness sends the probes that are due, and acts on those that are overdue. It returns the time of its next step.
 func (r *Router) checkLiveness(now time.Time) (dueAt time.Time) {
+	r.refreshOwnLag(now)
 	for _, e := range r.endpoints {
 		if e.probedAt.IsZero() && e.hasAttempts() {
 			if probeAt := r.getProbeTime(e); now.Before(probeAt) {

@@ -37,6 +37,23 @@ func TestSilenceOfAllMembersCausesNoCopyAndReplacesTheConnections(t *testing.T) 
 	}
 }
 
+// The calls keep succeeding, and none is timely or overdue, so nothing else would cause a probe.
+func TestOwnDelayEndsOnceAMemberAnswersPromptly(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	c.setReports(&bulwarkv1.LoadReport{DelayMs: 300})
+	for _, m := range c.members {
+		c.ReceiveMessage(m.stream, m.loadReport, c.now)
+		m.probeLag = timelyLatency
+	}
+	call := c.startSubmission("engineer")
+	require.Equal(t, "a delay while all members are late", c.GetOwnDelay() > 0, true)
+	for range 2 * wholePoolAge / stepMargin {
+		c.ReceiveAnswer(call.attempts[0].endpoint.stream, 0, c.now) // the answer to another call
+		c.runFor(stepMargin)
+	}
+	require.Equal(t, "the delay after a prompt answer", c.GetOwnDelay(), 0)
+}
+
 func TestTimelyCallsCauseNoQueryAndNoTick(t *testing.T) {
 	c := newTestClient(t, "a", "b")
 	for range 10 {

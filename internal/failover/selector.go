@@ -48,7 +48,9 @@ type selector struct {
 	// withheldAt is the last time at which the preferred member was found with an overdue call.
 	withheldAt time.Time
 	// ownLag is the lowest probeLag in the pool, and so the time for which the client itself, or every member, waits for a core. No faulty member can raise it.
-	ownLag      time.Duration
+	ownLag time.Duration
+	// lagProbedAt is the time of the last probe of refreshOwnLag.
+	lagProbedAt time.Time
 	delayBuffer []time.Duration
 }
 
