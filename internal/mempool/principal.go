@@ -60,7 +60,8 @@ func (p *principal) updateAllowance(now, elapsed time.Duration, shareRate float6
 	p.refill(now)
 	p.committed.finishPeriod(elapsed)
 	p.committedHere.finishPeriod(elapsed)
-	p.allowedRate = p.committedHere.rate * shareRate / max(p.committed.rate, 1)
+	// After a failover the principal has no use here yet, so one far below its share also gets what it leaves of half of that.
+	p.allowedRate = max(p.committedHere.rate*shareRate/max(p.committed.rate, 1), shareRate/2-p.committed.rate)
 }
 
 // getWindow returns what the principal may have in batches, by its recent rate. A leader can make commits slow, so stall extends that for a light principal.

@@ -153,7 +153,9 @@ func TestQueueThatTheBlocksDoNotDrainIsShed(t *testing.T) {
 		h.now += sharePeriod
 		h.commit()
 	}
-	require.Equal(t, "the inputs that remain", h.Len(), 1)
+	if h.Len() < 140 || h.Len() > 150 {
+		t.Errorf("%d inputs remain, expected about 150, which is 800 ms of half of minShareRate", h.Len())
+	}
 	require.Equal(t, "the manifest must change", h.TakeShrinkage(), true)
 }
 
