@@ -32,13 +32,19 @@ The code changed after each search, so none of 30 minutes has run on the final o
 |---|---|---|---|
 | 7001 | 12 minutes on 3 | 1,007 | The members in a later view; the earlier client's late copies; three handovers that a fence forced |
 | 7003 | 10 minutes on 3 | 1,160 | The 48 cuts; the replaced leader; late copies after a stall |
-| 7004 | 21 minutes on 3 | 1,981 | The censorship; late copies after a stall or an overload; a principal's window that collapsed behind slow commits; the two below |
+| 7004 | 21 minutes on 3 | 1,981 | The censorship; late copies after a stall or an overload; a principal's window that collapsed behind slow commits; the first two below |
+| 7005 | 15 minutes on 4 | 2,150 | Four waits of up to 1.4 s beside a restart, which were not traced; a handover; the last below |
 
-Two findings remain:
+These findings remain:
 
 - If the only honest member of a light client's pool restarts and the others withhold its calls, the client waits for that member's catch-up, and does not leave the pool.
   The wait was 1.4 s against a bound of 1 s. `TestCallLeavesAPoolWhoseHonestMemberRestarts` is its expected failure.
-- A handover to the preferred site crossed a seal, and was repeated in the next epoch. The run scored that as the replacement of a correct leader, which is a fault of the scoring. It was seen once.
+- A handover to the preferred site crossed a seal, and was repeated in the next epoch. The run scored that as the replacement of a correct leader, which is a fault of the scoring. Another handover was scored so because it passed through the view of a correct leader.
+- With 31 members, a light client sent one call to six members, of which no honest one admitted it, and had no certificate after 3.6 s. That is not traced. The run takes about a minute, and a later seed may not show it, so it has no expected failure:
+
+  ```json
+  {"version":1,"seed":2524063777,"member_count":31,"byzantine":"first","request_rate":100,"light_clients":true,"skewed_load":true,"link_megabits":1000,"duration_ms":14000,"leader_order":true,"tactics":[{"action":"forge","variant":"block_request","start_ms":38,"per_view":true,"to":"last_f","interval_ms":5,"count":88},{"action":"propose","variant":"forged","active_ms":56,"when":"byzantine_leader","to":"one","interval_ms":214,"count":3674,"set_size":133},{"action":"pad","variant":"expiring","interval_ms":10,"count":667,"principal_count":1},{"action":"flood","variant":"forged","active_ms":143,"per_view":true,"to":"leader","delay_ms":90,"interval_ms":155,"count":72,"mode":1}]}
+  ```
 
 A search with `--stability` ran out of its 16 GB after two minutes with six workers. Its one finding was a wait of 253 ms against 250, 3 s after 45,000 requests a second, which was not traced.
 
