@@ -24,6 +24,11 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
+- The last tuning of the [shares](shares.md) ran only in the simulator and with few members. Repeat `censor-colluders`, `withhold-slow-colluders`, `leader-site-frozen-peak` and `run --rate 5000 --redeem 0.9` with 31.
+  With a machine for each member, `withhold-slow-colluders` had waits of 8.6, 1.2 and 6.4 s after the change to the reminders, against 2.1, 1.0 and 3.1 s before it.
+- `test/overload` passes, but its longest wait in the broad overload was 10.6 s in one run, against 5.1 s before the shares. That is not traced.
+- A slow leader answers each reminder with every cut above the sender's height, so it sends the same cuts several times.
+- A Byzantine origin ignores the shares, so only the builder's 176 to 288 units a block limit its floods.
 - Beside withholding members, `c3068164` had longer waits than `9af4fe62` in [three alternating runs of three](machine-for-each-member.md#after-the-choice). It is not traced.
 - After a cut-off of 30 s, client machines with one core and 36 clients [stayed slow for 30 to 40 s](machine-for-each-member.md#101-machines). The 2,000 clients of that run ended with about 1,500 connections at each member.
 - The lab's dispatcher [falls behind](load-reports.md#what-a-light-clients-call-costs) by the timeout when its process is short of CPU, which understates the throughput of light clients. Arrivals that are generated ahead and taken without a lock were not tried.
@@ -70,6 +75,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Never tried on real processes
 
+- A full table of open attempts, and a full shared table of unacknowledged uses. `proxy` keeps its waiting results only in memory, so a crash during an outage leaves them unreported.
 | Area | Untried |
 |---|---|
 | Scale | Disk faults, archives and snapshot starts with 31 members; a split of 60 s with 31 members at 2,000 requests a second; outages of over 5 minutes with calls that have no timeout |
