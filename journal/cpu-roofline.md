@@ -110,7 +110,10 @@ A random coefficient with 13 to 16 nonzero digits, spread over 250 bits, has abo
 ## Against the targets
 
 [The manual](../docs/performance.md) has the figures of `7e818df3`, which has the new request path and client. It misses 12 cores by about 2.4, at a p99 no higher than the fourth release's. Its cores are within the noise of that release's.
-With redemptions the WAN's p99 is 1.4 to 1.8 times that without them, where the target is 1.25.
+With redemptions its p99 on the WAN was 125, 104 and 129 ms for requests and 130, 95 and 128 for redemptions. That is 1.4 to 1.8 times the p99 without them, where the target is 1.25.
 
-At 5,000 actions a second, 7 to 9% of the requests timed out. That is worse than the table of the threads, whose commit `da0dd26b` had the earlier client and allowed a busy principal more of a block.
+At 5,000 actions a second, 7 to 9% of its requests timed out. That is worse than the table of the threads, whose commit `da0dd26b` had the earlier client and allowed a busy principal more of a block.
 The waits grew from the first second, the median stayed near 200 ms, and hardly a redemption failed. That fits the busiest principal being served at half of its 650 requests a second, but the failures were not traced.
+
+`3d6b5a5c` [gives busy principals more of a large block](shares.md). In alternating runs it failed 0, 25 and 0 of about 50,000 requests, against 9,246, 4,587 and 3,127, and its members took 269, 255 and 251 CPU seconds against 313, 297 and 289.
+Its p99 was 3,135, 474 and 294 ms, so it still misses 250. The earlier request path had 295 and 236 in its two undisturbed runs.
