@@ -49,6 +49,8 @@ type selector struct {
 	withheldAt time.Time
 	// ownLag is the lowest probeLag in the pool, and so the time for which the client itself, or every member, waits for a core. No faulty member can raise it.
 	ownLag time.Duration
+	// slowAt is the last time at which the median of the members' delays was at least timelyLatency.
+	slowAt time.Time
 	// lagProbedAt is the time of the last probe of refreshOwnLag.
 	lagProbedAt time.Time
 	delayBuffer []time.Duration
@@ -120,6 +122,9 @@ func (r *Router) combineReports(now time.Time) {
 	slices.Sort(delays)
 	if len(delays) > 0 {
 		r.overdueAge, r.delayBuffer = addTolerance(delays[len(delays)/2]), delays
+	}
+	if r.overdueAge >= addTolerance(timelyLatency) {
+		r.slowAt = now
 	}
 }
 
@@ -260,7 +265,9 @@ func (r *Router) recordCouncilLatency(latency time.Duration, isExact bool, now t
 	if !isExact && latency < max(r.usualLatency, timelyLatency) {
 		return
 	}
-	if latency < timelyLatency && r.usualLatency >= timelyLatency { // the scores are from a slow period
+	// The scores are from a slow period, unless the reports show that only the preferred member was slow.
+	wasSlow := r.usualLatency >= timelyLatency && now.Sub(r.slowAt) < scoreMemory || r.usualLatency >= scaleDuration(timelyLatency, lateFactor)
+	if latency < timelyLatency && wasSlow {
 		r.usualLatency = 0
 		for _, e := range r.endpoints {
 			e.penalty, e.measuredAt = 0, time.Time{}
