@@ -108,3 +108,23 @@ Nobody has checked the deleted tests: about 25 of the simulator, 15 of the pacem
 
 Not run: the planted bugs, the disabled rules, the search, `BenchmarkBattery`, `test/promises`, light clients, and a machine for each member. The simulator charges no CPU time for selection.
 In `relays-colluders` honest members answer `NOT_READY`, perhaps because they enter a bulk catch-up; that is not traced.
+
+## The choice
+
+The choice rested on alternating runs with [a machine for each member](machine-for-each-member.md), and on [the simulator](attacks-on-the-request-path.md). Neither design meets P7 or P8 there.
+
+| Measure | Earlier design | This one |
+|---|---|---|
+| Certificates a second in an overload by gateways | 8,700 to 15,500 | 18,500 to 22,300 |
+| The same by light clients | 1,000 to 1,700 | 8,200 to 9,500 |
+| `ten-mute-colluders`: longest wait | 4.8 to 6.4 s | 3.4 s |
+| `relays-colluders`: view changes | 0, 8, 8 | 0, 0, 0 |
+| `leader-site-frozen-peak`: longest wait | 1.2 s | 0.7 to 0.9 s |
+| `censor-colluders`: longest wait; view changes | 0.9 to 1.1 s; 1, 1, 1 | 1.1 to 1.6 s; 1, 3, 2 |
+| `leader-site-frozen`: longest wait | 420 to 437 ms | 406 to 515 ms |
+| Highest rate within a p99 of 250 ms | 6,000 to 18,000 | 2,000 to 9,000 |
+
+This design loses the last three rows, and it keeps a leader that is always nearly late. Its losses are fractions of a second, while the earlier design's were failed calls and chains of view changes, so it was chosen.
+
+On one idle machine of 32 cores, `99326690` alternated with the fourth release in `bulwark-lab run --members 31 --rate 2000 --duration 25s` over the national WAN. The worst site's p99 was 71.6, 71.4 and 70.9 ms, against 77.9, 73.7 and 72.9.
+With `--redeem 0.9` for 8 s it was 225, 116 and 100 ms, and 353, 294 and 290 ms at 5,000 a second without a WAN. No request failed.
