@@ -342,3 +342,9 @@ By a model that wrote neither the request path nor its client, against the last 
 | lab's scenario `every-fault` | Required: three more seconds for the new kind of fault. |
 | promises `model.go` | Stricter: each decision must also have the predicted attempts and acknowledgment term. The one new acceptance is a revocation that ends further attempts, which the model predicts exactly. |
 | audit `TestMirrorOfVersion1HasAnUnknownAge` | Stricter: it requires each warning on both sides of the hour, and `stale` in all four cases. |
+
+## An altered retry by an expired principal
+
+`TestPromises` failed once in its check of refusals. Its load had drawn the request of a temporary engineer for an altered retry, after that engineer's expiry. The member answered `REVOKED`, as it must, because a conflict would
+show the logged request to an inactive key. The check allowed that only for suspended contractors. Every temporary engineer's scenario now ends with such a retry, which failed the old check in both of two runs.
+The check accepts the refusal only for a logged ID, and outside the principal's period. No second model has reviewed this change.

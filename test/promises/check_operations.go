@@ -130,7 +130,9 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 	case o.Answer == answerRefusal:
 		// Only the requests of a suspended principal are valid and yet refused.
 		isSuspended := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && strings.HasPrefix(o.key.principal, contractorPrefix)
-		c.Expect(checkRefusal, isSuspended && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
+		// A conflict would show the logged request, which a principal outside its period may not read.
+		isHiddenConflict := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && len(o.indexes) > 0 && c.mayBeOutsidePeriod(o)
+		c.Expect(checkRefusal, (isSuspended || isHiddenConflict) && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
 	}
 }
 

@@ -35,11 +35,13 @@ func (r *recorder) employTemporaries(ctx context.Context) {
 		return
 	}
 	var unused []*client.Result
+	var altered *certificate.Request
 	for step := range stepCount {
 		delayed := drawGateRequest()
 		delayed.NotBefore = certificate.TimestampOf(time.Now().Add(stepDuration / 2))
 		if result := r.submitNew(ctx, fileKeys[step%2], delayed); result != nil && result.Entry.IsApproval() {
 			unused = append(unused, result)
+			altered = new(*result.Entry.Request)
 		}
 		unused = slices.DeleteFunc(unused, func(approval *client.Result) bool {
 			redemption := r.submitNew(ctx, drawSigner(devicePrefix), *mustSucceed(certificate.NewApprovalRequest(certificate.RequestRedeem, approval.Certificate)))
@@ -54,6 +56,26 @@ func (r *recorder) employTemporaries(ctx context.Context) {
 		}
 		_ = wait.Sleep(ctx, stepDuration)
 	}
+	if altered != nil { // an expired signer must not get the logged request for another with its ID
+		altered.Justification += " (altered)"
+		r.submitOperation(ctx, operation{}, r.signRequest(deriveSigner(altered.Principal), *altered))
+	}
+}
+
+// mayBeOutsidePeriod reports whether the principal of o has a period that a member, whose state may be stale, could have found not to cover o.
+func (c *checker) mayBeOutsidePeriod(o *observation) bool {
+	for _, entry := range c.entries {
+		if entry.Request == nil || entry.Request.Kind != certificate.RequestGovernance {
+			continue
+		}
+		changes, _ := certificate.ParseProposal(entry.Request.Payload) // a period is never in a proposal with parts
+		for _, change := range changes {
+			if change.Kind == certificate.ChangeSetPeriod && change.Name == o.key.principal {
+				return o.SentAt.Add(-maxStaleness) < change.Period.StartsAt || o.EndedAt.Add(maxBlockSkew) >= change.Period.ExpiresAt
+			}
+		}
+	}
+	return false
 }
 
 // isInactive reports whether the principal name is suspended, or outside its period.
