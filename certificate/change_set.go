@@ -12,3 +12,17 @@ func (c ChangeSet) HasKind(kinds ...ChangeKind) bool {
 func (c ChangeSet) MayDisableRestriction() bool {
 	return c.HasKind(ChangeSetPolicy, ChangePutPrincipal, ChangeSetGrants, ChangePutResource, ChangeDeleteResource)
 }
+
+// IsWaiver reports whether a change of this kind changes no state, and overrules a check of its change set.
+func (k ChangeKind) IsWaiver() bool { return k == ChangeOverrideInherited || k == ChangeIgnoreProblems }
+
+// FindOverriddenAttributes returns the set of the attributes that a ChangeOverrideInherited of c names.
+func (c ChangeSet) FindOverriddenAttributes() map[string]bool {
+	attributes := map[string]bool{}
+	for i := range c {
+		if c[i].Kind == ChangeOverrideInherited {
+			attributes[c[i].Attribute] = true
+		}
+	}
+	return attributes
+}

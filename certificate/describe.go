@@ -64,9 +64,9 @@ func (d *Decision) Describe() string {
 	case d.Reason != ReasonRequesterInactive:
 		return d.Reason.Description()
 	case len(d.Reviewers) == 0:
-		return "the approval's requester or their key is suspended or revoked"
+		return "the approval's requester or their key is suspended, revoked or outside its period"
 	}
-	return fmt.Sprintf("the approval's reviewer %s, or a key of theirs, is suspended or revoked", strings.Join(d.Reviewers, " and "))
+	return fmt.Sprintf("the approval's reviewer %s, or a key of theirs, is suspended, revoked or outside its period", strings.Join(d.Reviewers, " and "))
 }
 
 // Verdict returns "approve" or "deny" for a review, and "" for any other request.

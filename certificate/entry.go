@@ -94,6 +94,19 @@ func (e *Entry) IsApproval() bool {
 	return e.Kind.HasRequest() && e.Request.Kind == RequestAction && e.Decision.Outcome == OutcomeApproved
 }
 
+// CheckApproval returns nil if e approves an action. Otherwise its error says what e is, and for a pending action how to get the approval.
+func (e *Entry) CheckApproval() error {
+	switch {
+	case e.IsApproval():
+		return nil
+	case !e.Kind.HasRequest() || e.Request.Kind != RequestAction:
+		return errors.New("it is not an approval, and holds no action")
+	case e.Decision.Outcome == OutcomePending:
+		return fmt.Errorf("it is not an approval, but a request that was waiting for reviews; the requester saves the decision with `bulwark get --id %s --wait --out FILE`", e.Request.ID)
+	}
+	return fmt.Errorf("it is not an approval, but a denial with the reason %s", e.Decision.Reason)
+}
+
 // Involves reports whether principal takes part in e, and so may read it: as
 // the signer, as the signer of the cited request, or as a reviewer.
 func (e *Entry) Involves(principal string) bool {

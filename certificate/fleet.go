@@ -86,7 +86,7 @@ func newUseRequest(kind RequestKind, approval *Certificate, resource string, enc
 	case err != nil:
 		return nil, err
 	case !entry.IsApproval():
-		return nil, fmt.Errorf("cannot %s entry %d: it is not an approval", kind, approval.Index)
+		return nil, fmt.Errorf("cannot %s entry %d: %w", kind, approval.Index, entry.CheckApproval())
 	case resource != "" && !entry.Request.Covers(resource):
 		return nil, fmt.Errorf("cannot %s entry %d for resource %q: it approves %q", kind, approval.Index, resource, entry.Request.DescribeResources())
 	case !entry.Request.IsFleet():

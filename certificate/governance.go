@@ -105,12 +105,16 @@ const (
 	ChangeSetHelpdeskThreshold
 	// ChangeSetEnrollmentDelay sets to Value seconds the time until a key that the help desk enrolls counts for reviews.
 	ChangeSetEnrollmentDelay
+	// ChangeOverrideInherited lets the change set take Attribute from resources that would inherit it, or give them another value.
+	ChangeOverrideInherited
+	// ChangeIgnoreProblems lets members admit the change set although the policy and the registry would disagree.
+	ChangeIgnoreProblems
 )
 
 var changeKindNames = []string{"", "set-policy", "put-principal", "add-keys", "revoke", "suspend", "resume",
 	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules", "set-leader-order",
 	"set-period", "set-grants", "set-key-period", "set-key-class", "set-review-start", "set-retention", "place-hold", "release-hold",
-	"set-helpdesk-threshold", "set-enrollment-delay"}
+	"set-helpdesk-threshold", "set-enrollment-delay", "override-inherited", "ignore-problems"}
 
 // hasName reports whether a change of this kind is about one principal or resource.
 func (k ChangeKind) hasName() bool {
@@ -137,6 +141,7 @@ type Change struct {
 	Grants     []RoleGrant    `json:"grants,omitempty"`
 	KeyClass   KeyClass       `json:"key_class,omitzero"`
 	LegalHold  string         `json:"legal_hold,omitzero"`
+	Attribute  string         `json:"attribute,omitzero"`
 	// IsAttested says that an attestation by the authenticator's maker proves KeyClass.
 	IsAttested bool `json:"attested,omitzero"`
 	// Attestation is that proof, for the reviewers and the auditors, who check it with keys.VerifyAttestation. Members ignore it.
@@ -182,7 +187,9 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 		codec.AddList(builder, c.Keys, (*PrincipalKey).Write)
 	case ChangePutResource:
 		c.Attributes.Write(builder)
-	case ChangeDeleteResource:
+	case ChangeDeleteResource, ChangeIgnoreProblems:
+	case ChangeOverrideInherited:
+		codec.AddString8(builder, c.Attribute)
 	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention, ChangeSetHelpdeskThreshold, ChangeSetEnrollmentDelay:
 		builder.AddUint32(c.Value)
 	case ChangePlaceHold, ChangeReleaseHold:
@@ -303,8 +310,10 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		return c.readKeys(input)
 	case ChangePutResource:
 		return c.Attributes.Read(input)
-	case ChangeDeleteResource:
+	case ChangeDeleteResource, ChangeIgnoreProblems:
 		return true
+	case ChangeOverrideInherited:
+		return codec.ReadString8(input, &c.Attribute)
 	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention, ChangeSetHelpdeskThreshold, ChangeSetEnrollmentDelay:
 		return input.ReadUint32(&c.Value)
 	case ChangePlaceHold, ChangeReleaseHold:

@@ -45,7 +45,7 @@ const (
 	// not know how much time has passed since the first Height entries.
 	KindTimeDiscontinuity
 	// KindTimeLag declares that the wall clock of the member, in the membership Hash, is Height seconds
-	// ahead of the log's time. View is the log time of the member's previous such statement, or 0.
+	// ahead of the log's time, or behind it if that is negative as an int64. View is the log time of the member's previous such statement, or 0.
 	KindTimeLag
 	// KindApproverScan declares that the member, in the membership Hash, has found that no approval
 	// among the last Height entries before the switch to Rules4 lacks an approver proof.

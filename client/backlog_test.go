@@ -42,6 +42,24 @@ func TestRetriesYieldToNewCallsWithoutStarving(t *testing.T) {
 	})
 }
 
+// After the refusals, floods keep the latency above any that the client has seen, although the council has capacity.
+func TestShedBacklogDrainsBesideNewCallsOnSlowerCouncil(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		offerLoad(t, c, 20*time.Millisecond, time.Second)
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+		var backlog sync.WaitGroup
+		defer backlog.Wait()
+		backlog.Go(func() {
+			checkLatencies(t, "backlog", offerLoad(t, c, 10*time.Millisecond, 2*time.Second), 5*time.Second)
+		})
+		time.Sleep(2 * time.Second)
+		council.ExtraCommitDelay.Store(int64(200 * time.Millisecond))
+		setAllFaults(council, apitest.Fault{})
+		offerLoad(t, c, 10*time.Millisecond, 4*time.Second)
+	})
+}
+
 // At the 500 copies a second that other hedges get, this backlog would take 12 s beyond the limiter's burst.
 func TestShedBacklogDrainsAtCouncilCapacity(t *testing.T) {
 	if testing.Short() {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // A device needs a confirmation that began after its redemption did. Calls that shared confirmationRounds would wait for the
@@ -15,9 +14,11 @@ import (
 const (
 	// These bound the time between the starts of two refreshes.
 	minRefreshInterval = 10 * time.Millisecond
-	maxRefreshInterval = 100 * time.Millisecond
+	maxRefreshInterval = time.Second
 	// durationGain is the weight of one sample in the averages of a refresher.
 	durationGain = 0.125
+	// maxOutlierDuration, or twice the average if that is more, bounds a sample.
+	maxOutlierDuration = 200 * time.Millisecond
 	// maxRefreshCount bounds the refreshes in progress, so that a slow council gets fewer.
 	maxRefreshCount = 8
 )
@@ -25,7 +26,9 @@ const (
 // refresher is guarded by Client.mutex.
 type refresher struct {
 	// next is closed at the end of the refresh that has not started yet. It is nil if no call waits for one.
-	next      chan struct{}
+	next chan struct{}
+	// startNext ends the wait of that refresh for its turn.
+	startNext context.CancelFunc
 	startedAt time.Time
 	// slots has an element for each refresh in progress.
 	slots chan struct{}
@@ -42,7 +45,18 @@ func (r *refresher) computeInterval() time.Duration {
 func (c *Client) recordDuration(average *time.Duration, startedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	*average += time.Duration(durationGain * float64(min(time.Since(startedAt), 2*maxRefreshInterval)-*average))
+	*average += time.Duration(durationGain * float64(min(time.Since(startedAt), max(2**average, maxOutlierDuration))-*average))
+}
+
+// recordUse takes a redemption or revocation that began at startedAt and has just ended. If no refresh has started since, the caller now waits only for that.
+func (c *Client) recordUse(startedAt time.Time) {
+	r := &c.confirmer.refresher
+	c.recordDuration(&r.useDuration, startedAt)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if r.next != nil && r.startedAt.Before(startedAt) {
+		r.startNext()
+	}
 }
 
 // refreshConfirmation returns at the end of a refresh that starts during the call. That records a confirmation, unless a member knows
@@ -59,8 +73,13 @@ func (c *Client) refreshConfirmation(ctx context.Context) {
 	}
 	if r.next == nil {
 		r.next = make(chan struct{})
-		delay := r.computeInterval() - time.Since(r.startedAt)
-		c.streams.Go(func() { c.runRefresh(delay) })
+		turn, startNext := context.WithDeadline(c.lifetime, r.startedAt.Add(r.computeInterval()))
+		r.startNext = startNext
+		c.streams.Go(func() {
+			defer startNext()
+			<-turn.Done() // after Close the query fails at once
+			c.runRefresh()
+		})
 	}
 	finished := r.next
 	c.mutex.Unlock()
@@ -71,11 +90,8 @@ func (c *Client) refreshConfirmation(ctx context.Context) {
 	}
 }
 
-func (c *Client) runRefresh(delay time.Duration) {
+func (c *Client) runRefresh() {
 	r := &c.confirmer.refresher
-	if delay > 0 {
-		_ = wait.Sleep(c.lifetime, delay) // after Close the query fails at once
-	}
 	r.slots <- struct{}{}
 	defer func() { <-r.slots }()
 

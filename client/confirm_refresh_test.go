@@ -171,3 +171,16 @@ func TestSlowRedemptionsSpaceTheConfirmations(t *testing.T) {
 		}
 	})
 }
+
+// Calls cost several times as much as queries on a stream, and all streams fail when a site is cut off.
+func TestDeviceReturnsToStreamsSoonAfterTheyFail(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		setAllFaults(council, apitest.Fault{HandlerPath: confirmStreamPath, Handler: http.NotFoundHandler()})
+		c, callCount, _ := connectDevice(t, council, council.Dial)
+		setAllFaults(council, apitest.Fault{})
+		time.Sleep(2 * time.Second)
+		callCount.Store(0)
+		require.Value(c.UpdateCouncil(apitest.NewContext(t)))
+		require.Equal(t, "the count of calls", callCount.Load(), 0)
+	})
+}

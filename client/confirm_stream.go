@@ -15,6 +15,8 @@ const (
 	// confirmStreamLifetime is the time for which a stream takes queries. It stays open for
 	// confirmationTimeout more, and the sum is within the minute that a member allows a call.
 	confirmStreamLifetime = 30 * time.Second
+	// confirmStreamRetryDelay is the time from the failure of a stream to the next stream to that member.
+	confirmStreamRetryDelay = 2 * time.Second
 	// maxUnansweredQueryCount bounds the queries of one stream that a silent member leaves in memory.
 	maxUnansweredQueryCount = 256
 )
@@ -35,7 +37,7 @@ type councilQuery struct {
 }
 
 // streamQuery is GetCouncil on a stream, which takes a fraction of the CPU time of a call. It
-// fails if the stream has, as with a member of an earlier release, until confirmStreamLifetime ends.
+// fails if the stream has, as with a member of an earlier release, for confirmStreamRetryDelay.
 func (c *Client) streamQuery(ctx context.Context, e *endpoint, request *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
 	stream, query := c.getConfirmStream(e), councilQuery{request, make(chan *bulwarkv1.GetCouncilResponse, 1)}
 	if stream == nil || stream.ctx.Err() != nil {
@@ -70,13 +72,18 @@ func (c *Client) getConfirmStream(e *endpoint) *confirmStream {
 		c.confirmer.streams = map[*endpoint]*confirmStream{}
 	}
 	c.confirmer.streams[e] = stream
-	time.AfterFunc(confirmStreamLifetime, func() {
+	removeStream := time.AfterFunc(confirmStreamLifetime, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.confirmer.streams, e)
 	})
 	c.streams.Go(func() {
-		defer cancel()
+		defer func() {
+			cancel()
+			if removeStream.Stop() {
+				removeStream.Reset(confirmStreamRetryDelay)
+			}
+		}()
 		rpc, err := e.getService().ConfirmStream(ctx)
 		if err != nil {
 			return

@@ -133,7 +133,7 @@ func TestUncountedReviewNamesItsCause(t *testing.T) {
 	for expected, change := range map[string]certificate.Change{
 		"a policy forbids this reviewer to review the request (policy no-eng-0001)": {Kind: certificate.ChangeSetPolicy, Policy: examplepolicy.Text + forbid},
 		"the reviewer has none of the roles that the request needs now":             {Kind: certificate.ChangePutPrincipal, Name: "eng-0001", Roles: []string{"visitor"}},
-		"the reviewer is suspended or revoked":                                      {Kind: certificate.ChangeRevoke, Name: "eng-0001"},
+		"the reviewer is suspended, revoked or outside its period":                  {Kind: certificate.ChangeRevoke, Name: "eng-0001"},
 	} {
 		runWithStatusFixture(t, func(f statusFixture) {
 			pending := f.requestAction("eng-0000", "firmware.push", certificate.OutcomePending, "rtu/north/1")

@@ -88,3 +88,14 @@ func checkWaitsBesideFlood(t *testing.T, honestFault apitest.Fault, leaderDelay 
 	})
 	return err
 }
+
+// The first round of copies goes to faulty members, and the second must not wait for it.
+func TestWithheldCallsMeetBoundAtADelayOf350ms(t *testing.T) {
+	require.NoError(t, checkWaitsBesideFlood(t, apitest.Fault{}, 350*time.Millisecond))
+}
+
+// The council's delay is within the bound, but a withheld call waits for it more than once.
+func TestWithheldCallsMeetBoundAtAnyDelayOfTheCouncil(t *testing.T) {
+	err := checkWaitsBesideFlood(t, apitest.Fault{}, 600*time.Millisecond)
+	require.ExpectFailure(t, "the longest wait is", err)
+}

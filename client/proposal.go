@@ -13,7 +13,7 @@ import (
 )
 
 // ProposalError means that a restriction would stop applying under a change set, so nothing was signed.
-// If that is meant, use SubmitUnchecked.
+// If that is meant, add a certificate.ChangeOverrideInherited or ChangeIgnoreProblems to the changes, and use SubmitUnchecked.
 type ProposalError struct {
 	// Problems has one line for each mismatch of the policy and the registry, and for each attribute that resources would no longer inherit.
 	Problems []string

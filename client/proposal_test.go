@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,12 +16,18 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
+const mismatchedPolicy = `permit (principal, action, resource); forbid (principal, action, resource) when { resource has critical && resource.critical == "yes" };`
+
 func newResourceChange(name, attributes string) certificate.Change {
 	return certificate.Change{Kind: certificate.ChangePutResource, Name: name, Attributes: require.Value(certificate.ParseContextJSON([]byte(attributes)))}
 }
 
+// waivers let the members accept the proposals of these tests. Submit and Review report their problems all the same.
+var waivers = certificate.ChangeSet{
+	{Kind: certificate.ChangeIgnoreProblems}, {Kind: certificate.ChangeOverrideInherited, Attribute: "critical"}, {Kind: certificate.ChangeOverrideInherited, Attribute: "zone"},
+}
+
 func TestProposalThatDisablesARestrictionIsNeitherProposedNorApproved(t *testing.T) {
-	const mismatch = `permit (principal, action, resource); forbid (principal, action, resource) when { resource has critical && resource.critical == "yes" };`
 	var inParts certificate.ChangeSet
 	for i := range 2000 {
 		inParts = append(inParts, newResourceChange(fmt.Sprintf("breaker/clinic/%04d", i), `{"serial": "x"}`))
@@ -28,7 +36,7 @@ func TestProposalThatDisablesARestrictionIsNeitherProposedNorApproved(t *testing
 		changes  certificate.ChangeSet
 		expected string
 	}{
-		"ineffective forbid": {certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: mismatch}}, "breaker/clinic"},
+		"ineffective forbid": {certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: mismatchedPolicy}}, "breaker/clinic"},
 		"hidden attribute":   {inParts[:1], `{"critical":true} of "breaker/clinic" is NOT INHERITED`},
 		"new ancestor":       {certificate.ChangeSet{newResourceChange("breaker", `{"zone": "a"}`)}, `{"zone":"a"} of "breaker" is NOT INHERITED`},
 		"uploaded parts":     {inParts, "and 1995 more"},
@@ -43,7 +51,7 @@ func TestProposalThatDisablesARestrictionIsNeitherProposedNorApproved(t *testing
 						t.Fatalf("got the error %v, expected a ProposalError with %q", err, test.expected)
 					}
 				}
-				requests := require.Value(certificate.NewGovernanceRequests(test.changes, ""))
+				requests := require.Value(certificate.NewGovernanceRequests(slices.Concat(test.changes, waivers), ""))
 				for _, upload := range requests[:len(requests)-1] {
 					apitest.Submit(t, c, "admin-0", *upload, certificate.OutcomeAccepted)
 				}
@@ -70,7 +78,7 @@ func TestProposalIsNotSignedAfterARefusalOfItsCheck(t *testing.T) {
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 			council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
 			c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), client.NewSigner(principal, apitest.NewSigner("unregistered"))
-			proposal := *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)}, ""))[0]
+			proposal := newProposal(newResourceChange("breaker/clinic/0001", `{"serial": "x"}`), waivers[1])
 			pending := require.Value(c.SubmitUnchecked(ctx, apitest.NewSigner("admin-0"), proposal)).Entry.Request
 			errs := make(chan error, 1)
 			go func() {
@@ -98,7 +106,7 @@ func TestKeyThatBecomesActiveAfterARefusedCheckSubmitsNothingUnchecked(t *testin
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 			council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
 			c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), client.NewSigner("admin-1", apitest.NewSigner("unregistered"))
-			request := *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)}, ""))[0]
+			request := newProposal(newResourceChange("breaker/clinic/0001", `{"serial": "x"}`), waivers[1])
 			if test.isReview {
 				pending := require.Value(c.SubmitUnchecked(ctx, apitest.NewSigner("admin-0"), request)).Entry.Request
 				request = certificate.Request{Kind: certificate.RequestReview, Target: pending.AsTarget(), Approve: true}
@@ -136,18 +144,48 @@ func TestRetryOfAProposalGetsItsAnswerAfterItsKeyIsRevoked(t *testing.T) {
 	})
 }
 
+// submitSelfSigned submits request as a program does that calls no check.
+func submitSelfSigned(t *testing.T, c *client.Client, principal string, request certificate.Request) (*client.Result, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	return c.SubmitSigned(ctx, require.Value(c.Sign(apitest.NewSigner(principal), request)))
+}
+
+func newProposal(changes ...certificate.Change) certificate.Request {
+	return *require.Value(certificate.NewGovernanceRequests(changes, ""))[0]
+}
+
 func TestSelfSignedProposalThatHidesAnAttributeIsNotAccepted(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
-		c, ctx, proposer, reviewer := council.Connect(client.Options{}), apitest.NewContext(t), apitest.NewSigner("admin-0"), apitest.NewSigner("admin-1")
-		changes := certificate.ChangeSet{newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)}
-		proposal := require.Value(c.Sign(proposer, *require.Value(certificate.NewGovernanceRequests(changes, ""))[0]))
-		require.Value(c.SubmitSigned(ctx, proposal))
-		require.Value(c.SubmitSigned(ctx, require.Value(c.Sign(reviewer, certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true}))))
-		var violation error
-		if require.Value(c.Get(ctx, reviewer, "admin-0", proposal.ID)).Entry.Decision.Outcome == certificate.OutcomeAccepted {
-			violation = errors.New("the proposal was accepted without a check")
+		c := council.Connect(client.Options{})
+		proposal := require.Value(submitSelfSigned(t, c, "admin-0", newProposal(newResourceChange("breaker/clinic/0001", `{"serial": "x"}`)))).Entry
+		require.Equal(t, "the reason of the proposal", proposal.Decision.Reason, certificate.ReasonInvalidChange)
+		review := certificate.Request{Kind: certificate.RequestReview, Target: proposal.Request.AsTarget(), Approve: true}
+		require.Equal(t, "the reason of the review", require.Value(submitSelfSigned(t, c, "admin-1", review)).Entry.Decision.Reason, certificate.ReasonNotPending)
+	})
+}
+
+func TestSelfSignedProposalThatDisablesAForbidIsNotAdmitted(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		checkNotAdmitted := func(principal string, request certificate.Request) {
+			t.Helper()
+			logSize := council.LogSize()
+			_, err := submitSelfSigned(t, c, principal, request)
+			if !errors.Is(err, client.ErrUnknownOutcome) || !strings.Contains(err.Error(), "breaker/clinic; if that is meant") || council.LogSize() != logSize {
+				t.Errorf("the %s got the error %v and %d entries, expected an unknown outcome with the problem, and none", request.Kind, err, council.LogSize()-logSize)
+			}
 		}
-		require.ExpectFailure(t, "without a check", violation)
+		setPolicy := certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: mismatchedPolicy}
+		harmless := require.Value(submitSelfSigned(t, c, "admin-0", newProposal(setPolicy))).Entry.Request
+		council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
+
+		checkNotAdmitted("admin-0", newProposal(setPolicy))
+		review := certificate.Request{Kind: certificate.RequestReview, Target: harmless.AsTarget(), Approve: true}
+		checkNotAdmitted("admin-1", review)
+		require.Equal(t, "the outcome of a retry", require.Value(c.SubmitSigned(apitest.NewContext(t), harmless)).Entry.Decision.Outcome, certificate.OutcomePending)
+		review.Approve = false
+		require.Equal(t, "the outcome of a denial", require.Value(submitSelfSigned(t, c, "admin-1", review)).Entry.Decision.Outcome, certificate.OutcomeAccepted)
 	})
 }

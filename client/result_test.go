@@ -7,7 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -15,7 +15,7 @@ import (
 )
 
 func TestLateFailureIsFoundInALaterSegmentBesideLyingMembers(t *testing.T) {
-	apitest.RunWithLayout(t, 7, logstore.Layout{FrameBits: 1, SegmentBits: 2}, func(t *testing.T, council *apitest.Council) {
+	apitest.RunWithLayout(t, 7, segment.Layout{FrameBits: 1, SegmentBits: 2}, func(t *testing.T, council *apitest.Council) {
 		c, accepted := council.Connect(client.Options{}), requireResult(t, certificate.OutcomeAccepted)
 		request := certificate.Request{Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2"})), ValiditySeconds: 5}
 		fleet := apitest.Submit(t, c, "eng-0000", request, certificate.OutcomeApproved)

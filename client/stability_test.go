@@ -171,6 +171,31 @@ func TestLongStallIsNotAmplified(t *testing.T) {
 	})
 }
 
+// The clients' own members hold the calls of a long outage, as those of a site that is cut off do. The council then needs a second for them.
+func TestBacklogOfALongOutageIsNotCopiedToThePool(t *testing.T) {
+	const outage, requestRate = 20 * time.Second, 40
+	runClientGroups(t, requestRate, func(t *testing.T, g *clientGroup) {
+		setAllFaults(g.council, apitest.Fault{IsFrozen: true})
+		setHomeFault(g.council, memberFaults["drops requests"])
+		g.council.Capacity.Store(requestRate * int64(outage/time.Second))
+		g.council.IsHalted.Store(true)
+		time.AfterFunc(outage+5*time.Second, func() {
+			g.council.IsHalted.Store(false)
+			setAllFaults(g.council, apitest.Fault{})
+			setHomeFault(g.council, memberFaults["drops requests"])
+		})
+		for _, c := range g.clients {
+			g.calls.Go(func() {
+				latencies := offerLoad(t, c, time.Second*time.Duration(len(g.clients))/requestRate, outage)
+				checkLatencies(t, "backlog", latencies, outage+10*time.Second)
+			})
+		}
+		g.calls.Wait()
+		g.requestCount = requestRate * int(outage/time.Second)
+		g.checkAmplification(t, 2.5, 4) // a light client also tries the other two members of its pool at its site
+	})
+}
+
 // The members take 250 ms to replace the leader. Its site is the clients' own, or the one that they try next.
 func TestFrozenLeaderSiteDelaysNoCallPastViewChange(t *testing.T) {
 	const viewChangeTime = 250 * time.Millisecond

@@ -78,6 +78,6 @@ func (c *Client) submitUse(ctx context.Context, signer Signer, template certific
 		return nil, err
 	}
 	request.ID, request.Justification = template.ID, template.Justification
-	defer c.recordDuration(&c.confirmer.refresher.useDuration, time.Now())
+	defer c.recordUse(time.Now())
 	return c.Submit(ctx, signer, *request)
 }

@@ -22,10 +22,10 @@ func (w *window) Release(route *failover.Call, now time.Time) {
 	w.slots.Release(route, now)
 }
 
-func (w *window) MarkOverloaded(latency time.Duration, now time.Time) {
+func (w *window) MarkOverloaded(latency, councilDelay time.Duration, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.slots.MarkOverloaded(latency, now)
+	w.slots.MarkOverloaded(latency, councilDelay, now)
 }
 
 // acquireSlot waits until the window admits call. After an error the call holds no slot.

@@ -59,6 +59,10 @@ func newDeniedError(decision *certificate.Decision, approval []byte) *DeniedErro
 }
 
 func (e *DeniedError) Error() string {
+	if !e.NotBefore.IsZero() && e.NotBefore.Before(time.Now()) {
+		return fmt.Sprintf("%v (%s): the approval's use window starts at %s, which this machine's clock has passed, but the council's time had not reached; "+
+			"if that lasts, `bulwark doctor` shows whose clock is wrong", ErrDenied, e.Reason, e.NotBefore.Format(time.RFC3339))
+	}
 	if !e.NotBefore.IsZero() {
 		return fmt.Sprintf("%v (%s): the approval's use window starts at %s", ErrDenied, e.Reason, e.NotBefore.Format(time.RFC3339))
 	}
@@ -333,7 +337,7 @@ func parseApproval(encoded []byte, action, resource string) (*certificate.Certif
 	case err != nil:
 		return nil, nil, err
 	case !entry.IsApproval():
-		return nil, nil, fmt.Errorf("entry %d does not approve an action", approval.Index)
+		return nil, nil, fmt.Errorf("entry %d: %w", approval.Index, entry.CheckApproval())
 	case entry.Request.Action != action || !entry.Request.Covers(resource):
 		return nil, nil, fmt.Errorf("it is for %q on %q, expected %q on %q", entry.Request.Action, entry.Request.DescribeResources(), action, resource)
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -189,4 +190,13 @@ func TestMiddlewareCallsHandlerOnce(t *testing.T) {
 			t.Errorf("the handler got %v, expected one approval with percent=20", approvals)
 		}
 	})
+}
+
+func TestDenialExplainsAStartThatTheClockHasPassed(t *testing.T) {
+	for offset, namesClock := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
+		denial := &enforce.DeniedError{Reason: certificate.ReasonForbidden, NotBefore: time.Now().Add(offset)}
+		if strings.Contains(denial.Error(), "clock has passed") != namesClock {
+			t.Errorf("a start in %s gives %q", offset, denial)
+		}
+	}
 }

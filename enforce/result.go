@@ -43,25 +43,44 @@ func (g *Guard) ReportResult(ctx context.Context, approval *Approval, result Res
 	if !approval.AwaitsResult() {
 		return 0, nil
 	}
-	report := certificate.ResultReport{RedemptionIndex: approval.RedemptionIndex, HasSucceeded: result.HasSucceeded, ExitCode: int32(result.ExitCode)}
-	logged, err := g.client.ReportResult(ctx, g.signer, approval.entry.Request, approval.resource, report)
+	return g.submitResult(ctx, approval.newResultRequest(result))
+}
+
+func (a *Approval) newResultRequest(result Result) certificate.Request {
+	report := certificate.ResultReport{RedemptionIndex: a.RedemptionIndex, HasSucceeded: result.HasSucceeded, ExitCode: int32(result.ExitCode)}
+	request, err := certificate.NewResultRequest(a.entry.Request, a.resource, report)
 	if err != nil {
-		return 0, fmt.Errorf("report the result of the redemption at index %d: %w", approval.RedemptionIndex, err)
+		panic(fmt.Sprintf("a redeemed approval does not cover its resource: %v", err))
+	}
+	return *request
+}
+
+func (g *Guard) submitResult(ctx context.Context, request certificate.Request) (attemptsLeft int, _ error) {
+	logged, err := g.client.Submit(ctx, g.signer, request)
+	if err != nil {
+		return 0, fmt.Errorf("report the result of the redemption at index %d: %w", request.Report.RedemptionIndex, err)
 	}
 	if decision := &logged.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
-		return 0, fmt.Errorf("%w (%s) for the redemption at index %d: %s", ErrResultDenied, decision.Reason, approval.RedemptionIndex, decision.Describe())
+		return 0, fmt.Errorf("%w (%s) for the redemption at index %d: %s", ErrResultDenied, decision.Reason, request.Report.RedemptionIndex, decision.Describe())
 	}
 	return int(logged.Entry.Decision.Attempts), nil
 }
 
 type queuedResult struct {
-	approval *Approval
-	result   Result
-	done     chan struct{}
+	// request has no ID, so that each try gets a new one.
+	request  certificate.Request
+	deadline time.Time
+	// isRetry is true if an earlier try, or an earlier process, may have logged the result.
+	isRetry bool
+	// syncTimer is nil unless this process has stored the result.
+	syncTimer *time.Timer
+	done      chan struct{}
 }
 
 // resultQueue holds the results that are reported in the background. Its workers end when it is empty.
 type resultQueue struct {
+	store *resultStore
+
 	mutex       sync.Mutex
 	waiting     []*queuedResult
 	workerCount int
@@ -70,16 +89,30 @@ type resultQueue struct {
 }
 
 // QueueResult is ReportResult in the background. It retries through an outage of the council, and gives any other
-// failure to Logger. The returned channel is closed when the report has ended. Call FlushResults before closing the client.
+// failure to Logger. The returned channel is closed when the report has ended. Call FlushResults before closing the client,
+// and StoreResultsIn so that a waiting result outlasts this process.
 func (g *Guard) QueueResult(approval *Approval, result Result) (done <-chan struct{}) {
-	queue, next := g.results, &queuedResult{approval, result, make(chan struct{})}
+	next := &queuedResult{deadline: approval.resultDeadline, done: make(chan struct{})}
+	if !approval.AwaitsResult() {
+		close(next.done)
+		return next.done
+	}
+	next.request = approval.newResultRequest(result)
+	if store := g.results.store; store != nil {
+		g.logStoreError(next, store.writeResult(next))
+		next.syncTimer = time.AfterFunc(resultSyncDelay, func() { g.logStoreError(next, store.syncResult(next)) })
+	}
+	g.enqueueResult(next)
+	return next.done
+}
+
+func (g *Guard) enqueueResult(next *queuedResult) {
+	queue := g.results
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	switch {
-	case !approval.AwaitsResult():
-		close(next.done)
 	case len(queue.waiting) == maxQueuedReportCount:
-		g.logLostResult(next, fmt.Errorf("%d results are waiting", maxQueuedReportCount))
+		g.logResultError("cannot report a result", next, fmt.Errorf("%d results are waiting", maxQueuedReportCount))
 		close(next.done)
 	case queue.workerCount == maxActiveReportCount:
 		queue.waiting = append(queue.waiting, next)
@@ -90,7 +123,6 @@ func (g *Guard) QueueResult(approval *Approval, result Result) (done <-chan stru
 		queue.workerCount++
 		go g.reportQueuedResults(next)
 	}
-	return next.done
 }
 
 // FlushResults waits until no result of QueueResult is waiting or in progress.
@@ -130,30 +162,44 @@ func (q *resultQueue) takeNext() *queuedResult {
 
 func (g *Guard) reportQueuedResults(next *queuedResult) {
 	for ; next != nil; next = g.results.takeNext() {
-		if err := g.retryReport(next); err != nil {
-			g.logLostResult(next, err)
+		err := g.retryReport(next)
+		if err != nil {
+			g.logResultError("cannot report a result", next, err)
+		}
+		// After any other failure, such as a closed client, the next process tries again.
+		if err == nil || errors.Is(err, ErrResultDenied) || time.Now().After(next.deadline) {
+			if next.syncTimer != nil {
+				next.syncTimer.Stop()
+			}
+			g.logStoreError(next, g.results.store.removeResult(next))
 		}
 		close(next.done)
 	}
 }
 
 func (g *Guard) retryReport(queued *queuedResult) error {
-	for isRetry := false; ; isRetry = true {
+	for ; ; queued.isRetry = true {
 		ctx, cancel := context.WithTimeout(context.Background(), g.RequestTimeout)
-		_, err := g.ReportResult(ctx, queued.approval, queued.result)
+		_, err := g.submitResult(ctx, queued.request)
 		hasTimedOut := ctx.Err() != nil // a closed client fails at once
 		cancel()
-		if isRetry && errors.Is(err, ErrResultDenied) {
+		if queued.isRetry && errors.Is(err, ErrResultDenied) {
 			return fmt.Errorf("an earlier try may have been logged: %w", err)
 		}
-		if !errors.Is(err, client.ErrUnknownOutcome) || !hasTimedOut || time.Now().After(queued.approval.resultDeadline) {
+		if !errors.Is(err, client.ErrUnknownOutcome) || !hasTimedOut || time.Now().After(queued.deadline) {
 			return err
 		}
 		_ = wait.Sleep(context.Background(), reportRetryInterval) // the context never ends
 	}
 }
 
-func (g *Guard) logLostResult(queued *queuedResult, err error) {
-	g.Logger.Warn("cannot report a result", "redemption_index", queued.approval.RedemptionIndex,
-		"succeeded", queued.result.HasSucceeded, "exit_code", queued.result.ExitCode, "error", err)
+func (g *Guard) logStoreError(queued *queuedResult, err error) {
+	if err != nil {
+		g.logResultError("cannot update the file of a waiting result", queued, err)
+	}
+}
+
+func (g *Guard) logResultError(message string, queued *queuedResult, err error) {
+	report := queued.request.Report
+	g.Logger.Warn(message, "redemption_index", report.RedemptionIndex, "succeeded", report.HasSucceeded, "exit_code", report.ExitCode, "error", err)
 }

@@ -1,10 +1,14 @@
 package enforce_test
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -132,6 +136,39 @@ func TestResultIsReportedOnceAcrossARotationAndAfterTheExpiry(t *testing.T) {
 			t.Errorf("a second result got %v, expected a denial", err)
 		}
 		f.checkResult(approval, "failed with exit code 3")
+	})
+}
+
+func TestStoredResultIsReportedByTheNextProcess(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.allowAttempts()
+		directory, firstClient := filepath.Join(t.TempDir(), "results"), f.Connect(client.Options{})
+		first := enforce.New(firstClient, apitest.NewSigner("device-0"), f.pinPath)
+		require.NoError(t, first.StoreResultsIn(directory))
+		approvals := []*client.Result{f.requestStop(), f.requestStop(), f.requestStop()}
+		var redeemed []*enforce.Approval
+		for _, approval := range approvals {
+			redeemed = append(redeemed, require.Value(first.Redeem(apitest.NewContext(t), approval.Certificate.Encode(), "pump.stop", "pump/east/0001")))
+		}
+		firstClient.Close() // no result reaches a member
+		for i, result := range []enforce.Result{{HasSucceeded: true}, {ExitCode: 500}, {HasSucceeded: true}} {
+			<-first.QueueResult(redeemed[i], result)
+		}
+		damagedPath := require.Value(filepath.Glob(filepath.Join(directory, fmt.Sprint("*-", redeemed[2].RedemptionIndex))))[0]
+		damaged := require.Value(os.ReadFile(damagedPath))
+		damaged[len(damaged)-sha256.Size-len(certificate.Signature{})-5] ^= 1 // HasSucceeded
+		require.NoError(t, os.WriteFile(damagedPath, damaged, 0o600))
+		time.Sleep(time.Minute)
+
+		other := enforce.New(f.client, apitest.NewSigner("eng-0000"), f.pinPath)
+		require.NoError(t, other.StoreResultsIn(directory))
+		require.NoError(t, other.FlushResults(apitest.NewContext(t)))
+		f.checkResult(approvals[0], "unreported")
+		require.NoError(t, f.guard.StoreResultsIn(directory))
+		for i, expected := range []string{"succeeded", "failed with exit code 500, 2 attempts left", "unreported"} {
+			f.checkResult(approvals[i], expected)
+		}
+		require.Equal(t, "the number of files", len(require.Value(os.ReadDir(directory))), 0)
 	})
 }
 

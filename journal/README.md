@@ -12,12 +12,14 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [prior-work](prior-work.md): What the protocol takes from other systems, and where it departs
 - [consensus-core](consensus-core.md): The shape of the deterministic core
 - [stability](stability.md): The rules by which load replaces no leader, and each version that collapsed
+- [slow-leaders](slow-leaders.md): Why load replaced correct leaders on separate machines, and the stages of a failover
 - [pacemaker](pacemaker.md): The second release's timeouts and bound, and their defects
 - [liveness](liveness.md): Long waits after outages and under overload
 - [admission](admission.md): Admission control under floods
 - [simulated-hosts](simulated-hosts.md): Making the simulator show a collapse under load
 - [real-client-in-simulator](real-client-in-simulator.md): Simulating the real routing and admission, what their copies hid, and why light clients collapse
 - [stage-timings](stage-timings.md): Where a member measures the stages of a request, and why only the slowest is logged
+- [where-the-time-goes](where-the-time-goes.md): The phases of a request and of a block on separate machines, beside their limits
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
 - [restart-fence](restart-fence.md): Why a restored disk causes no second vote
@@ -32,6 +34,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [block-interval](block-interval.md): The block interval and the pipeline's depth
 - [vote-routing](vote-routing.md): Site relays against all-to-all votes and a collector
 - [signatures](signatures.md): Ed25519 lists against BLS, and batch verification
+- [vector-signatures](vector-signatures.md): The batch equation with AVX-512, which is twice as fast and was not chosen
 - [cpu-per-block](cpu-per-block.md): Where a member's CPU time goes
 - [cpu-per-request](cpu-per-request.md): Less work for each request in floods and overloads
 - [run-to-completion](run-to-completion.md): Fewer thread wake-ups between socket and vote
@@ -43,6 +46,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [device-confirmations](device-confirmations.md): Cheaper confirmations beside each redemption, and what they must keep
 - [thousand-machines](thousand-machines.md): The run with 1,000 client machines
 - [machine-for-each-member](machine-for-each-member.md): Both request paths on 36 machines, and the rehearsals of the large run
+- [large-run](large-run.md): The incident on 101 and on 500 machines, and whether a failover becomes a storm
 - [fault-measurements](fault-measurements.md): Waits under faults with the first release's timeouts
 - [interface-latency](interface-latency.md): The latency of each client interface
 
@@ -69,7 +73,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [fleet-approval](fleet-approval.md): One approval for many resources
 - [proposal-diffs](proposal-diffs.md): Showing what a proposal changes
 - [context-types](context-types.md): Denying a context value whose type would evade a restriction
-- [proposal-checks](proposal-checks.md): The checks of a proposal for every client, and why members do not decide by them
+- [proposal-checks](proposal-checks.md): The checks of a proposal in the clients, at admission and in the rules
 - [restrictions-review](restrictions-review.md): Further ways to lose a restriction, which a review of those checks found
 - [silent-restrictions](silent-restrictions.md): Refusing changes that disable a restriction, and who enforces each check
 - [periods](periods.md): Starts and expiries of principals, keys and roles, and rotas
@@ -92,6 +96,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [shares](shares.md): Floods on the new request path, relayed cuts, and the reminders that overloaded a correct leader
 - [attacks-on-the-request-path](attacks-on-the-request-path.md): What the search found in batches, manifests and cuts, and both designs in the simulator
 - [load-reports](load-reports.md): Routing by the delay that members report, and why light clients collapsed in an overload
+- [withheld-calls](withheld-calls.md): Why withheld and refused calls waited for seconds, and why their copies overloaded the council
 - [client-routing](client-routing.md): Choosing a member, and hedging
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council
 - [following-memberships](following-memberships.md): One way for every tool to follow membership changes

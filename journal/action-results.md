@@ -70,3 +70,9 @@ with `bulwark-lab run --duration 8s --timeout 5s`. None had a failed request or 
 | | Results' p99, ms | | 138, 133, 124 |
 
 Reporting adds half as many entries again, and raises the members' CPU time from 193 to 215 s on a machine that is then nearly full. It was not measured with a machine for each member, nor on the new request path.
+
+## Results that wait in a proxy
+
+A crash of `proxy` during an outage lost its waiting results, and with them the further attempts of failed resources. Each result now has a file from before the response until it is logged.
+One file for each needs no lock and no compaction, and proxies can share a directory, since the council denies a second result. An fsync for each call would double a call's disk work to protect the 70 ms in which
+a working council logs it, so only a result that has waited for 250 ms is synced. The file has a digest, because a flipped bit could report a failure, and allow a second attempt.

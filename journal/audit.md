@@ -237,3 +237,19 @@ bulwark audit replay                                     # in a loop, until the 
 
 `scripts/measure-audit interference` runs the same clients on one machine. There the auditors' own CPU use dominates: the p99
 rises by 19% to 141%, and as much when they read another council.
+
+## The commands before the third release
+
+Each command ran on one core (`GOMAXPROCS=1`) of a shared, busy AMD EPYC virtual machine, with a warm page cache and the [generated log](../docs/storage.md#measured-costs)
+of 3.2 million entries. The table has the slowest of three runs, from before the third release, at `c7647b6`. The commands use every core by default.
+
+| `bulwark audit ...` | Entries a second | Seven years on one core, extrapolated |
+|---|---|---|
+| `mirror`, from idle members over loopback | 210,000 | 4 days, and 10 TB |
+| `replay --source mirror` | 550,000, against a target of a million | 33 hours |
+| The same with `--full --to 200000` | 23,000 | 33 days |
+| `report --source mirror --resource floodgate/north/0001` | 430,000 | A minute for each day in the range |
+| `export --source mirror --format parquet` | 160,000 | 5 days, and 4.5 TB |
+
+At the end of the fifth round, a log of 1 million entries gave 190,000, 410,000, 34,000, 300,000 and 160,000 in that order, on another shared machine. The two are not comparable:
+the machines differ, and the start of a command counts for more in the smaller log.

@@ -46,3 +46,23 @@ would save a tenth of a core by that, so I kept the shorter wait.
    counted against the leader until the whole backlog had drained. The queue now keeps proposed requests out, and only the latest block counts. Offering 20,000 and 45,000/s then gave no complaint.
 
 Together these moved the p99 at 16,000/s from 2.9, 4.4 and 4.9 s to 342, 222 and 217 ms. The admission changes in [admission.md](admission.md) are part of that comparison; I did not separate them.
+
+## Cuts that overflow
+
+**Problem.** On [separate machines](where-the-time-goes.md), redemptions raised the time until the cut from 23 to 87 ms. The council made 23 blocks a second there, because the interval follows the commit latency.
+A cut holds 192 inline units, so that pace carries 4,400 units a second, while origins send up to 9,000 inline. The leader dropped the rest, which waited 80 ms and then went through batches. Those cost more CPU time, which slowed the blocks further.
+
+These are alternating runs of 5 s with 31 members on 18 cores, at 2,000 actions a second with `--redeem 0.9` on the national WAN. Each row includes the one above it.
+
+| Change | p50 of requests | p99 of requests | p99 of redemptions | MB between sites |
+|---|---|---|---|---|
+| None | 148, 176, 140 | 397, 463, 354 | 436, 454, 375 | 194, 263, 220 |
+| Once 144 units wait, the next cut follows within 16 ms | 146, 184, 117 | 313, 404, 261 | 320, 419, 274 | 216, 277, 184 |
+| The leader's site gets large cuts through its relay too, so the leader sends 5 copies instead of 10 | 135, 117, 117 | 336, 203, 250 | 407, 252, 259 | 189, 147, 144 |
+
+The host withheld up to 24 CPU seconds from a pair of runs. At 8,000 requests a second on all 32 cores, neither change showed: the p99 was 97 to 98 ms in the one quiet round, and 118 to 350 in the others.
+
+Two variants failed in the simulator:
+
+- **Keeping the overflow for the next cut** also keeps a flood's. With requests of 28 KB on slow links, it raised the honest p99 from about 300 to 564 ms.
+- **Cutting early whatever the cause** let a flooding principal have 5,400 entries a second instead of 4,000, and lowered the rate of an overload below half of the capacity. So there is no early cut with a backlog, or without a WAN.

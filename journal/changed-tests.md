@@ -310,6 +310,7 @@ Written by the model that made the change, and not reviewed. No test of package 
 | The mock council of `apitest` | It reports the age of its oldest queued request, and an overload while it sheds everything or holds 375 ms of work. `ShedPrincipal` is refused with `ErrBacklog`, as by a real pool. |
 | The simulator's withholding members | They report no delay, and so invite every copy. |
 | 17 unit tests of `failover`, and the 3 of `admission` on spare capacity | Deleted with the token budget, the probe, the parking of calls, the leader's site and the congestion table. `copies_test.go`, `liveness_test.go`, `route_test.go` and `load_test.go` test the new rules. |
+
 ## Second review of the new request path
 
 By a model that wrote neither the request path nor its client, against the last commit before their merge. It compared the texts, unless a row names seeds or a run.
@@ -347,4 +348,138 @@ By a model that wrote neither the request path nor its client, against the last 
 
 `TestPromises` failed once in its check of refusals. Its load had drawn the request of a temporary engineer for an altered retry, after that engineer's expiry. The member answered `REVOKED`, as it must, because a conflict would
 show the logged request to an inactive key. The check allowed that only for suspended contractors. Every temporary engineer's scenario now ends with such a retry, which failed the old check in both of two runs.
-The check accepts the refusal only for a logged ID, and outside the principal's period. No second model has reviewed this change.
+The check accepts the refusal only for a logged ID, and outside the principal's period.
+
+## Every test of the fourth release that is gone
+
+By a model that wrote none of the product. It compared the names of the test functions of `12dbf6b1` and `985428ab`, of which 179 are gone. It read the old test where a name left a doubt, and did not rerun the old workloads.
+Ten are in [an earlier review](#review-of-the-tests-that-left-after-the-fourth-release). These 24 have a direct successor:
+
+| Gone | Successor |
+|---|---|
+| sim `TestLeaderThatSplitsProposalsIsConvictedAndReplaced` | `TestLeaderThatSplitsCutsIsConvictedAndReplaced` |
+| sim `TestProposalWithDistantTimeGetsNoVote` | `TestCutWithDistantTimeGetsNoVote` |
+| sim `TestLostVotesAndProposalsAreResent` | `TestLostVotesAndCutsAreResent` |
+| sim `TestFormerLeaderCannotSupplyBlocks` | `TestFormerLeaderCannotSupplyCuts` |
+| sim `TestLeaderThatOrdersOnlyTimedRequests` | `TestLeaderThatOrdersOnlyBatches` |
+| sim `TestSlowLeaderIsReplaced` | `TestSlowLeaderIsReplacedOrWithinItsBound` |
+| sim `TestLeaderLimitsTheBlocksInFlight` | `TestLeaderLimitsTheCutsInFlight` |
+| sim `TestInvalidBlockDoesNotBlockTheConsensusGoroutine` | `TestForgedBatchesDoNotBlockTheConsensusGoroutine` |
+| sim `TestOneCopyOfAProposalCrossesEachLink` | `TestOneCopyOfALargeCutCrossesEachLink` |
+| sim `TestNewLeaderSendsItsFirstBlockDirectly` | `TestNewLeaderSendsItsFirstLargeCutDirectly` |
+| sim `TestPeerThatMakesProgressGetsNoResentProposal` | `TestPeerThatMakesProgressGetsEachCutAtMostTwice` |
+| sim `TestMemberThatCannotReachTheLeaderPassesRequestsOnAtOnce` | `TestMemberThatCannotReachTheLeaderGetsItsRequestsOrdered` |
+| sim `TestRelayedProposalsDoNotThrottleAnHonestRelay` | `TestPaddedCutsAreNotPassedOn` |
+| sim `TestBacklogOfASplitReplacesNoLeaderOfThirteenMembers` | `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` |
+| sim `TestOpenViolations` | `TestKnownStrategiesMeetTheirBounds` |
+| pacemaker `TestLaggingMemberDoesNotComplainOfAnExpiredBlock` | `TestLaggingMemberDoesNotComplainOfAnOldCut` |
+| pacemaker `TestNewProposalsShowThatTheLeaderIsReachable` | `TestNewCutsShowThatTheLeaderIsReachable` |
+| evidence `TestSplitProposalIsFoundBeforeSettleTimeout` | `TestVoteForAnotherBlockIsFoundBeforeSettleTimeout` |
+| byzantine `TestCorruptRelayedAltersACopyUnderTheLeadersVote` | `TestCorruptRelayedAltersAnotherMembersBatch` |
+| byzantine `TestSlowRelayedDelaysOnlyOtherMembersProposals` | `TestSlowRelayedDelaysOnlyOtherMembersBatches` |
+| mempool `TestAccountingReturnsToZero` | `TestAccountingHoldsAfterRandomOperations` |
+| mempool `TestEvidenceGoesToEveryMemberAndActsAtOnce` | `TestEvidenceIsAdmittedAndObservedInAnOverload` |
+| client `TestLargeBacklogSleepsUntilItCanAdvance` | `TestShedBacklogCostsFewTicksAndRetries` |
+| client `TestAnsweredAttemptIsNotSentAgain` | `TestCallWithAnUnverifiedAnswerIsNotSentAgain` |
+
+The successor for evidence is new: no test had a pool admit evidence in an overload, or act on it at once. The other tests went with their mechanisms:
+
+| Mechanism | Gone | Promise | Kept by |
+|---|---|---|---|
+| The client's tokens for copies | client `TestCallEarnsTwentiethOfToken`, `TestCopyRateIsBoundedWhateverTheTokens`, `TestHedgeAtEndOfStallEarnsNothing`, `TestSlowCouncilCancelsBurst`, `TestBacklogLeavesReserveForOtherPrincipals`, `TestLongSweepDelaysNextSweep` | Copies are bounded, and shared between principals | `TestCopiesAtAFaultyMemberAreBoundedAndSharedBetweenPrincipals`, `TestStallCausesNoCopyAndFewQueries`, `TestRisingLatencyIsNotAmplified` |
+| Its pings and the leader's site | client `TestFirstPingFollowsTheCouncilLatency`, `TestSubmissionAtWholePoolNeedsNoPing`, `TestSilenceRunsFromLastAnswerWhileOthersAreDue`, `TestStallDoesNotExcuseSilenceAtLeaderSite`, `TestHeaderOfRemovedLeaderClearsLeaderSite`, `TestCallsOfSilentMemberFollowSwitchWithoutTokens`, `TestClientLeavesSiteOfLaggingMember`, `TestHedgeAvoidsTriedSiteAndSheddingMember` | A call leaves a silent member and its site | `TestCallsLeaveAFrozenMemberInAStall`, `TestLateCallGoesToAnotherSiteAndThenToThePool`, `TestTimelyCallsCauseNoQueryAndNoTick`, `TestFrozenLeaderSiteDelaysNoCallPastViewChange` |
+| The API's table of congested streams | api `TestColludingPrincipalsCongestOnlyTheirOwnStreams`, `TestLateSubmissionCongestsMemberForLimitedTime`, `TestOnlyStallWithDrainedBacklogEndsCongestionEarly` | A flood does not make a member report an overload | `TestBacklogOfAPrincipalIsNoOverload`, `TestStallNeedsAWaitingRequestAndNoCommit` |
+| The pool's budgets and reserves | mempool `TestBasesFillASecondBudgetAndNoMore`, `TestCongestionLimitsTheBudgetToWhatTheMemberCompletes`, `TestEachFloodGetsFourFifthsOfWhatRemainsFreeOrOneInput`, `TestFirstBurstGetsNoMoreThanAKnownFlood`, `TestReserveOfPrincipalsWithinTheirSharesIsLimited`, `TestShedPrincipalCountsAsOverItsShare`, `TestPrincipalIsShedOnlyBehindABacklogThatTheLeaderServes`, `TestHeldRequestsExpireOnlyUnderSteadyCommits`, `TestHeldRequestsGetAsLongToDrainAsTheStallLasted`, `TestDemandCountsEachInputOnce` | Floods leave room for others, and a stall sheds nobody | `TestFloodsInAStallLeaveMemoryForOthers`, `TestFullBlocksLimitTheBatchesAndThenThePool`, `TestTenFloodsStartWithSmallWindows`, `TestBacklogOfAStallThrottlesNobody`, `TestQueueThatTheBlocksDoNotDrainIsShed` |
+| Forward windows and resending | mempool `TestBacklogIsNotResentAndFloodIsNotBroadcastAgain`, `TestBasesOfTheForwardWindowAreBounded`, `TestForwardHoldsAtMostABlock`, `TestForwardWindowGrowsWithProposalsAndHoldsAfterAViewChange`, `TestForwardWindowShrinksBesideOtherBacklogsAndKeepsTheOrder`, `TestForwardedRequestsExpireUnlessTheyAreTimed`, `TestLeaderDropsUntimedForwardsThatOutlastTheirSendersWait`, `TestLostInputsAreResentAtGrowingIntervals`, `TestProposedInputIsResentOnlyToANewLeader`, `TestBurstOfForwardsToATimedLeaderIsNotDelayed`, `TestForwardsAreRateLimitedOnlyWhileTheLeaderIsTimed`, `TestPeersTimedInputIsResentOnANewConnection`, `TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed`; sim `TestNewConnectionToTheLeaderCarriesTheWaitingRequests`, `TestMemberThatHearsNoQuorumPassesNothingOn`, `TestFollowerKeepsForwardsOnlyUntilALeaderCommits` | A lost request is ordered, with bounded traffic | `TestInputGoesInlineOnceAndIsBatchedUnlessABlockOrdersIt`, `TestOriginCertifiesWhatTheLeaderLeftOut`, `TestOriginWithoutAQuorumSendsOneBatch`, `TestFloodsLeaveRoomInTheManifest` |
+| The leader's verification of forwards | mempool `TestLeaderWithFullBlocksVerifiesOnlyTimedInputs`, `TestNewLeaderVerifiesOneJobOfForwardsBeforeItsFirstBlock`, `TestSurplusDoesNotDelayPrincipalWithoutQueuedInputs`, `TestTimedInputWaitsBehindOneJobOfASlowLeader`, `TestCopiesAreVerifiedOnceAndForgeriesDisplaceNone`, `TestCostlyInputsTakeOneJobAtATime`, `TestInputThatIsCommittedDuringItsVerificationIsNotTimed`, `TestLeaderVerifiesABacklogOnlyAsItProposesIt`, `TestLeaderVerifiesTimedInputsBeforeItsBacklog`, `TestOnePeersFloodDisplacesNothingOfAnother`, `TestOnlyTheLeaderVerifiesForwards`, `TestUnorderableInputsCostNoVerification`, `TestVerificationIsBoundedAndFair`, `TestUnsignedInputsDelayNoOtherPeersInput`, `TestRefusedFleetsAreNotCheckedOnTheConsensusGoroutine`; sim `TestForgedTimedForwardsUseUpSendersBudget`; wire `TestForwardedInputDoesNotAliasFrame` | Forgeries and replays cost bounded work and memory, and displace nothing | `TestForgeriesTakeNoTurnAndCostBoundedVerification`, `TestInventedPrincipalsCostABlockBoundedWork`, `TestForwardedObsoleteInputsDoNotDelayRequests`, `TestFloodOfManifestsIsBoundedAndNotParsed`, `TestLeaderTakesNoMoreInlineInputsOfAForger` |
+| The leader's queue | mempool `TestBlockStaysWithinItsLimits`, `TestLastInputMayExceedTheLimitsButNotMaxBlockCost`, `TestCostlyInputsGoInSmallPortions`, `TestInputThatExpiresInTheQueueIsDropped`, `TestInputsThatMissTheirBlockCanBeProposedAgain`, `TestPrincipalGetsHalfMoreThanItIsOwed`, `TestPrincipalsGetEqualCostInAFullBlock`, `TestProposedInputIsQueuedAgainOnlyAfterAViewChange`, `TestQueueServesClassesInOrderAndPrincipalsInTurn`, `TestShareDoesNotPayForARefusedInput`, `TestNewLeaderProposesARejoinBeforeItsDeadline` | A block is bounded and fair, with urgent requests first | `TestFloodsNeitherDelayOtherPrincipalsNorFillABlock`, `TestManyPrincipalsFillABlockWithUrgentAndOldRequestsFirst`, `TestLargeInputGetsATurnBesideFloods`, `TestInputThatTheStateNoLongerAllowsIsRefused`, `TestNewLeaderProposesARejoinAfterThreeDeadlines` |
+| The cost in flight | mempool `TestTimedFloodStaysWithinTheCostInFlight`, `TestUntimedFloodWaitsForTheCommitOfAnOverdueInput`, `TestUntimedInputsLeaveRoomInFlightForTimedOnes`, `TestTimedInputsNeedNoRoomInFlight`, `TestMembersPaceOnlyALeaderThatServesFewPrincipals`, `TestSpareCostExceedsThePaceOnlyUnderABroadLoad`; sim `TestIdleLeaderProposesOneFullBlockOfUntimedInputs`, `TestIdleLeaderStartsWithOneFullBlockInFlight`, `TestLeaderOfFewPrincipalsHasHalfTheCostInFlight`, `TestLeaderOfSlowMembersHasLessInFlight`, `TestMembersAllowSuchALeaderHalfTheCostInFlight`, `TestMembersPaceALeaderThatServesOnePrincipal`, `TestNewLeaderProposesOneBlockOfBacklogUntilItsFirstCommit`; peers `TestUnitDelayIsCappedAndExpires` | The work ahead of a request is bounded | `TestLeaderLimitsTheCutsInFlight`, `TestNextLeaderKeepsInlineInputsAndOpensItsWindowGradually`, `TestLeaderThatPadsItsBlocksDelaysNobodyForLong` |
+| Samples and rebroadcasts | mempool `TestPeersWithOldSamplesShareTheRebroadcastWindow`, `TestRebroadcastWindowShrinksOnSlowMachines`, `TestStarvedFloodTakesOneSampleAndDelaysNoOther`, `TestWaitWithoutAQuorumOpensNoRebroadcastWindow`, `TestBacklogIsNotRebroadcastDuringViewChanges`, `TestBusyMemberSendsItsCopyAtOnceWithoutACopyDelay`, `TestInputIsNotRebroadcastBeforeItsTimeout`, `TestOneSampleStandsForAllSlowInputs`, `TestProposedInputDoesNotUseTheRebroadcastWindow`, `TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample`, `TestRebroadcastWindowTakesOneInputOfEachPrincipalAndThenTheOldest`, `TestHeldInputIsNoProbe`, `TestTimedInputsAreLimited`, `TestColludersCannotHoldEveryTimer` | All honest members time a censoring leader | `TestLeaderIsTimedOnAQCThatItHasBeenOffered`, `TestReviewColludersCannotHoldTheSample`, `TestColludersCannotMakeAnHonestMemberFlood` |
+| Deadlines of single requests | mempool `TestCostlyInputMayWaitForItsTurn`, `TestFloodGetsALongerDeadlineUnderANewLeader`, `TestInputAfterASlowOneIsTimedFromItsStart`, `TestLeaderIsNotTimedOnWhatItMayRefuse`, `TestNewLeaderGetsANewDeadlineThatSaturationDoesNotMove`, `TestOnlyTheDebtOfTheLastCostlyInputDelaysANewTimer`, `TestPastServiceIsNoProgress`, `TestProgressDoesNotRestartTheTimerOfAProposedInput`, `TestProgressMovesTheDeadlinesOfATimedInput`, `TestRejoinIsNotTimedJustAfterItsRateLimit`, `TestTimerIsInheritedFromALeaderChangeUntilItsCommit`; pacemaker `TestBusyHostsAreOwedLess`, `TestLeaderServesTheHighestRateThatAMemberDemands`, `TestServiceRateStaysUnderTheCapacity` | A censor is replaced, and a busy correct leader is not | `TestPastServiceDoesNotJustifyCensorship`, `TestLeaderCannotHideBehindAWindowOfOtherCuts`, `TestSlowCommitsNeverCountAgainstTheLeader`, `TestRejoinAtItsRateLimitDoesNotReplaceACorrectLeader` |
+| Timers during the check of a change set | mempool `TestLargeChangeSetWaitsForItsCheck`, `TestFastChangeSetCheckPausesNoTimer`, `TestRepeatedChangeSetChecksCannotPauseATimer`, `TestRequestBehindASlowChangeSetCheckIsNotLate`, `TestLargeChangeSetIsNotTimedBeforeThisMemberHasCheckedIt`, `TestTimedLargeProposalHasACheckTime`; pacemaker `TestCostlyBlocksExtendTheCommitTimeoutWithinALimit` | The check replaces no leader, and shields no censor | `TestSlowChangeSetCheckReplacesNoLeader`, `TestCensoringLeaderIsReplacedAfterAChangeSetCheck`, `TestSmallChangeSetDoesNotHideSlowMachines` |
+| A new leader's extensions | pacemaker `TestBusyCouncilExtendsANewLeadersDeadlineByItsWork`, `TestConsecutiveLeadersShareTheDeadlineExtension`, `TestLeaderWithoutAnExtensionGetsMoreTimeOnlyForItsFirstDeadline`, `TestNewLeaderGetsMoreTimeOnlyWhileAVoterLacksEarlierBlocks`, `TestOnlyALeaderThatCommitsGetsTheExtensionBack`, `TestNewLeaderMustCommitSoon`, `TestSealRestartsNoTimer`, `TestLeaderKeepsItsTenureAtAMemberThatLeftAlone`; sim `TestUnexecutableProposalsDoNotRaiseTheTimeouts` | Ten bad leaders in a row stay within the bound | `TestTenCensoringLeadersAreReplacedInTime`, `TestLeaderOwesAFirstCutAndOneInEachIdleInterval`, `TestFullWindowDoesNotExtendANewLeadersDeadline`, `TestOrderingAttacksStayWithinTheBounds` |
+| Overdue time | pacemaker `TestOverdueTimeAddsUpAndDrains`, `TestOverdueTimeDoesNotAddUpDuringStartUp`, `TestSlowQuorumAndHighLoadExtendTheOverdueTimeout` | A leader that is always nearly late meets the p99 or is replaced | `TestLeaderThatIsAlwaysNearlyLateMeetsItsBound` |
+| Proposals through relays | relay `TestLeaderBypassesALateRelayOnce`, `TestMemberDropsARelayThatTheLeaderHadToBypass`, `TestMemberThatChangesItsRouteGetsTheProposalsInFlightOnce`, `TestRecipientsOfAProposal`, `TestRelayForwardsEachOfTheLeadersProposalsOnce`, `TestRelayForwardsProposalsWithinItsByteBudget`; sim `TestLeaderCannotGetRelayIgnored`, `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain`, `TestMemberDropsItsRelayWhenABlockIsSlowToCommit`, `TestMemberDropsItsRelayWhenATimedInputIsSlow` | A faulty relay costs one short delay | `TestLeaderSendsALargeCutToOneMemberOfAnotherSite`, `TestRelayIsDroppedOnlyIfItWithholdsACutThatAPeerHasSent`, `TestByzantineRelaysCostOneShortDelay`, `TestMemberWithoutCutsOrItsRelaysQCsCommitsAndDoesNotComplain` |
+| Entries that the leader supplies | sim `TestInvalidEntriesDoNotDisplaceLeadersBlock`, `TestOnlyTheLeaderAndTheRelaySupplyEntries`, `TestPredictedHeaderWithOtherEntriesDoesNotStopTheNextLeader` | No member can spoil a correct leader's block | `TestForgedCutOrBatchDisplacesNoGenuineOne`, `TestBlockDependsOnlyOnItsParentAndDraft` |
+
+Two promises that the fourth release kept were expected failures at `985428ab`, with their limits unchanged: that on a nearly late leader, and the strategy `costly-padding-beside-an-overload`. Both have passed again since.
+
+## Review of the last changes before `985428ab`
+
+By the same model, from the texts.
+
+| Test | Verdict |
+|---|---|
+| mempool `TestFloodUsesSpareCapacityUntilACongestion`, `TestFloodsShareTheBudgetAndSpareAPrincipalWithinItsShare` | Required: the target fell to 53%, and each range is as narrow as before. But the second now lets a flood fall a tenth below `minShareRate`, which the manual gives as a floor. The honest principal's rate is still exact. |
+| mempool `TestQueueThatTheBlocksDoNotDrainIsShed` | Required: 140 to 150 inputs remain instead of 1, which is the documented 800 ms of half of the least share. |
+| The client's deleted unit tests; sim `TestOpenViolations` | See above. Its three strategies run unchanged, beside the copies in which Byzantine members serve clients. No limit in package `client` changed. |
+| The tests of retention and archives | As strict. Those in [the earlier table](#review-of-the-tests-that-left-after-the-fourth-release) expect the new exact values, and the others changed only a helper's signature. |
+| The scenario `incident`, without equivocation | **Weaker, and the workload of a failing fault test was changed.** The guarantee of evidence does exclude a peer with 512 unsettled statements. But the journal also has a missed conviction 1.2 s after the flood had ended, and nobody found its cause. On later code, 46 runs of 46 with that pause had the conviction. `test/promises` still requires all ten convictions, from members that flooded in earlier rounds. |
+| promises `checkAnswer`, for an altered retry of an expired principal | As strict. It accepts only `REVOKED`, for a logged ID whose altered request is not logged, and within 3 s of the bounds of that principal's own period. A certificate or a logged request still fails. |
+| consensus `cached_blocks` | As strict: a member no longer builds the child of an untimely block, so the old form dropped a block that was never cached. Both disabled rules still name this transcript. |
+
+## Members check proposals, and origins verify certificates
+
+| Test | Change |
+|---|---|
+| client `TestSelfSignedProposalThatHidesAnAttributeIsNotAccepted` | It was an expected failure, and now requires the denial. |
+| client's three other tests of harmful proposals | Their change sets have waivers, so that the members accept what `SubmitUnchecked` sends. `Submit` and `Review` must still report the problem. |
+| Script `inherited_attributes` | The dry run exits 3 instead of 1, because the council would now deny the import. |
+| state `TestRecentApprovalNeedsNoSignatureOfAMember` | Stricter: admission must refuse the unsigned certificate that a block's check passes. |
+
+## Slow leaders
+
+[slow-leaders](slow-leaders.md) has the changes of the product.
+
+| Test | Change |
+|---|---|
+| relay `TestChoiceOfRelay/the leader` | The leader now uses a relay. Four more cases cover a new leader and a single site. |
+| sim `TestOnlyCriticalSitesSendVotesBesideTheirBundles`, `TestRelaysThatSuppressVotesCostOneShortDelay`, `startDeferralScenario` | The relay of the leader's site is member 5 instead of the leader, so they observe that member and two of its users. No limit changed. |
+| relay `TestRelayIsDroppedOnlyIfItWithholdsACutThatAPeerHasSent/the cut from the leader` | Stricter: the relay is now dropped in that case too, since the leader's site no longer gets cuts directly. A new leader's direct cut has its own test. |
+| sim `TestOneCopyOfALargeCutCrossesEachLink` | 25 members must get each cut from a relay instead of 20, since the leader's site now does too. |
+| sim `checkAgreement` | It skips a vote for the base of a new view, which no cut of that view has built. At seed 140, twin leaders signed two new views with different bases, and one cut at the other's base height. Other checks cover such votes as before. |
+| pacemaker `TestEachCauseOfComplaintHasItsTimeout/no commit`, sim `TestTimeoutAtTheDecidingVoteKeepsTheBlock` | Stricter: the commit timeout is 1.14 s again instead of 3 s, and the delays surround that. |
+| sim `TestLeaderThatIsAlwaysNearlyLateMeetsItsBound` | It is no longer an expected failure. The strategy and the bound are the same. |
+
+## After the repairs of the shares
+
+| Test | Change |
+|---|---|
+| sim `TestFiveTimesTheCapacityMeetsItsBoundsAtAnySeed` | As an expected failure it found no failure in 32 seeds, which took 750 s. It is now a plain test of three seeds with the same load and limits, and also limits the wasted commits. `-stress-seed` selects others. |
+| sim `TestRecoveryFromCostlyPaddingBesideAnOverload` | It is a plain test of the same strategy at three seeds, and requires every bound. It passed at 16 seeds of 16. |
+
+## Withheld calls
+
+[withheld-calls](withheld-calls.md) has the changes of the product.
+
+| Test | Change |
+|---|---|
+| sim `TestCallLeavesAPoolWhoseHonestMemberRestarts` | It is no longer an expected failure. The strategy, the seed and the bound are the same. The simulated API port now ends the streams of a member that does not vote, as the real one does. The earlier client still fails it. |
+| admission `TestStallNeedsAWaitingRequestAndNoCommit` | A long delay is no stall while blocks are committed, because that rule is deleted. |
+| failover `TestWindowFollowsTheSuccessesInAnOverload` | It passes a council delay of zero, and shares a helper with two new tests. Its assertions are the same. |
+| failover `TestSwitchingRule` | One penalty now leads to the other member of the same site. A new case has two penalties, which lead to another site. |
+
+## A script that assumed a fast run
+
+`bad_input.txtar` expected its second valid request at index 2. A run of over a minute has a snapshot entry there, as a `sleep` of 70 s showed. It now counts the requests in an export.
+
+## Review of the changes after `985428ab`
+
+By the model that accounted for the tests that are gone. It read every changed or deleted line of a test, a fault schedule and a checker, up to `bf8aefdc`, and ran no planted bug for them.
+The rows that their authors wrote above are accurate. No limit, load or seed of a fault test from before `985428ab` was loosened.
+
+| Test | Verdict |
+|---|---|
+| sim `TestFiveTimesTheCapacityMeetsItsBoundsAtAnySeed` | Stricter at its three seeds, but no longer tries the other 29. |
+| sim `checkAgreement` | Narrower only for the exact vote that a new view names. `checkVote` and the checks of QCs still apply to it. |
+| failover `TestWithheldCallsGoToThePoolInALastingOverload`, itself newer than `985428ab` | Looser: the copies may follow the queue time by 200 ms instead of 100. It also covers two more latencies, of which one has a queue time of 400 ms instead of 1 s. |
+| lab `TestExternalFaultMustNotDependOnTheLeader`, deleted; `incident.json` | Required: an external partition can now name the leader's site. The incident's does, at the same times, so it always hits the leader. |
+| api's tests of the listener | As strict after the split of that package. The test of the remote budget has a constant site size of 7, and so no longer covers the counting of a site's members. |
+| The tests of reused confirmations, and of `multiscalar` | They came and left with their code. |
+| consensus `time_discontinuity` | Required: a small fleet costs 12 units instead of 36. |
+| cli `acknowledge.txtar`, `helpdesk.txtar`, `review.txtar`; changeset `diff_test.go` | Stricter: each requires more of the output, and the first also a refusal without `--yes`. |
+
+## A disabled rule that another attack shows
+
+Without the rule "An inline input that no block orders goes in a batch", `leader_inlines_forgeries_in_place_of_requests` now stays within its bounds, probably because a late leader gets no inline requests.
+The rule's check therefore names `acknowledgements_are_withheld_beside_a_flood_of_batches`, which waits 1.31 s without it, against a bound of 1.2 s. Neither attack has changed.

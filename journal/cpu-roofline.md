@@ -109,7 +109,7 @@ A random coefficient with 13 to 16 nonzero digits, spread over 250 bits, has abo
 
 ## Against the targets
 
-[The manual](../docs/performance.md) has the figures of `7e818df3`, which has the new request path and client. It misses 12 cores by about 2.4, at a p99 no higher than the fourth release's. Its cores are within the noise of that release's.
+`7e818df3` has the new request path and client. It missed 12 cores by about 2.4, at a p99 no higher than the fourth release's. Its cores are within the noise of that release's.
 With redemptions its p99 on the WAN was 125, 104 and 129 ms for requests and 130, 95 and 128 for redemptions. That is 1.4 to 1.8 times the p99 without them, where the target is 1.25.
 
 At 5,000 actions a second, 7 to 9% of its requests timed out. That is worse than the table of the threads, whose commit `da0dd26b` had the earlier client and allowed a busy principal more of a block.
@@ -117,3 +117,46 @@ The waits grew from the first second, the median stayed near 200 ms, and hardly 
 
 `3d6b5a5c` [gives busy principals more of a large block](shares.md). In alternating runs it failed 0, 25 and 0 of about 50,000 requests, against 9,246, 4,587 and 3,127, and its members took 269, 255 and 251 CPU seconds against 313, 297 and 289.
 Its p99 was 3,135, 474 and 294 ms, so it still misses 250. The earlier request path had 295 and 236 in its two undisturbed runs.
+
+## What stands in the way
+
+[The manual](../docs/performance.md) has the figures of `a92936c8`. It misses three targets, and the capacity in an overload was not measured again on one machine.
+
+| Target | `a92936c8`, on a busy host | `6df00ba7`, in the four runs from which the host withheld least |
+|---|---|---|
+| 12 cores at 2,000 requests a second | 15.9 to 16.5 | 13.5 to 14.0 |
+| A p99 of 91 ms with redemptions | 103 to 236 | 75 to 88 |
+| A p99 of 250 ms at 5,000 actions a second | 208 to 493 | 285 to 320 |
+
+The columns did not alternate, so they show the hosts as much as the code. The fourth release took 15.5 to 18.1 cores beside the first. The second also had the [reuse of confirmations](device-confirmations.md#reusing-an-answer-for-3-s), and runs of 7 s with shorter delays before a use. Its vector code did not run on that processor.
+**I did not rule out that the later changes cost CPU time.** The leader's own relay, for one, adds messages to each block.
+
+These are shares of all members' profiles at `985428ab`, with redemptions on one machine.
+
+| Work | 2,000 a second, national WAN | 5,000 a second, no WAN |
+|---|---|---|
+| Batches of signatures, of clients and of QCs | 28% | 30% |
+| System calls | 17% | 9% |
+| Selecting and executing a block | 9% | 18% |
+| Allocation, which overlaps the other rows | 7% | 7% |
+| Costs and the policy | 6% | 8% |
+| The scheduler | 6% | Under 4% |
+
+- **Signatures** are the only large item. [Vector code of our own](vector-signatures.md) halves them, but the project rules that out, and the library has nothing left to give.
+- **The rest is flat.** Outside signatures and system calls, no function has 2% by itself. Fewer blocks would save cores, and [cost latency](block-interval.md#after-bundles).
+- **With redemptions one machine is full.** The members and the load take about 22 of the 32 cores on average, and all members work on one block at the same time. So each core that the host withholds shows in the p99.
+- **Without a WAN the leader sends every copy of a cut itself,** so only 3,000 units a second go inline. A request then waits 69 ms for its block at 5,000 actions a second, against 42 ms for the votes. With redemptions that raises the median at 2,000 a second from 26 to 81 ms.
+- **A device's f + 1 queries** cannot be removed without a weaker check or [a second kind of key](device-confirmations.md#reusing-an-answer-for-3-s).
+
+## Before and after the last tuning
+
+The figures of `a92936c8` looked worse than those of an earlier sitting, so `985428ab` and `a75b3b5c` alternated on one quiet machine, with `bulwark-lab run --rate 2000 --duration 12s --timeout 5s --wan examples/national-wan.json`. No call failed.
+
+| Measure | `985428ab` | `a75b3b5c` |
+|---|---|---|
+| p99 of the worst site, ms | 84, 73, 74 | 74, 75, 72 |
+| The same with `--redeem 0.9` | 206, 139, 210 | 115, 122, 97 |
+| p99 of all sites with `--redeem 0.9` | 115, 105, 111 | 101, 109, 91 |
+| CPU seconds of both runs, with their clients | 709, 690, 682 | 688, 695, 670 |
+
+So the tuning costs no CPU time, and shortens the tail with redemptions.

@@ -45,6 +45,32 @@ The manual also understated a compromised portal. It chooses the time in what a 
 
 No approval was tried in a deleted segment: the shortest retention is three times the longest validity, so it has always expired.
 
+## A second attempt, through the portal's HTTP routes
+
+Another model that wrote none of the code used four member processes and two `bulwark portal` processes, with software passkeys and both keys of the help desk. It got no approval that the rules forbid.
+`TestPortalAndHelpdeskGetNoForbiddenApproval` repeats the first five rows. The last three ran once, on such a council.
+
+| Area | Attempts |
+|---|---|
+| Forms | Fields for another principal, key, ID, kind, validity or start; a parameter twice, in another case, with another type, or missing; a fleet and break-glass under a permit without `@passkeys` |
+| Assertions | A draft in another person's session and at another portal; a request's assertion as a sign-in, and the reverse; another person's passkey; another portal's cookie; a draft that was signed before its key's revocation |
+| The portal's limit | Drafts that each pass the portal's dry run, and exceed the limit together; one person at two portals; a review of one's own request from another portal |
+| The help desk's scope | A passkey as its proposer or reviewer; a review by the proposer or by the key's owner; a change of the delay, the review start or the class beside an enrollment; another principal's key; one key for two principals |
+| The delay of an enrolled key | A key that is added, revoked and added again; two keys with one 32-bit ID, of which one is revoked; a start two days ago; a suspension and a resumption; a later import of the principal |
+| `--not-before` | A role that starts before the window and brings a forbid or reviewers, for one resource and for one of a fleet, by name and by attribute; an early redemption; break-glass |
+| Acknowledgments | By the requester, by a device, with another digest, twice, as a review, and by someone whom a forbid on reviews excludes for one resource of a fleet |
+| Attempts | Four redemptions at once at each stage; a failure under another resource's index, by another device, and twice; a revocation of the fleet after a failure; a kill of all members between two attempts |
+
+Reading the code for these attempts gave two findings.
+
+| Finding | Cause |
+|---|---|
+| A permit with `@max_delay("1m")` approved a start in 5 minutes. | The delay was counted from the time in the ID, which the requester may set 5 minutes ahead. |
+| One principal could make members ignore any honest member as a forger. | It revoked its own approval with an invalid QC, just before the expiry. The origin read no QC for a recent approval, and the builders read it after the expiry. |
+
+`TestLeaderCanNeitherAlterNorWithholdAProof` only executes a finished block. `TestApprovalIsUsedOnceBesideAlteredProofs` now has a Byzantine leader and a Byzantine origin send a redemption without its proof,
+with an invalid QC, and with an unknown membership. No such copy was logged, and exactly one genuine redemption was accepted. It fails if members skip the QC, and if they skip the proof.
+
 ## A silent address
 
 `trustroot.Reports` gives an address one grace period for a whole run of membership changes. A poll still needs f + 1 supporters, and it asks the silent addresses again and counts their answers,

@@ -275,3 +275,60 @@ The run at 300 a second was too short to stand for the 20 minutes.
 All 453,482 calls were answered, no correct leader was replaced, and the ten equivocators were convicted. Only `P7 bounded wait` failed, for 98 of 411,575 waits.
 They fell in three episodes of 1 to 3 s: beside flooding members (2.26 s), beside mixed Byzantine faults (1.35 s), and beside slow responses (1.42 s). None was traced.
 The one overload coincided with more than f faults, so the latency after it was not checked.
+
+## A machine for each member
+
+The question was whether the calls without an answer came from the product, or from one machine that is too small for 31 members and their clients. Only separate machines can tell.
+
+Seed 18148 ran once on `985428ab`, with 6 rounds of 30 s at 2,000 scenarios a second. Each member had a virtual machine with 4 cores, the load one with 8, and the overload two with 4, on the national round trips.
+Other tenants took up to 45% of a machine.
+
+All 529,108 calls were answered, no correct leader was replaced, and only `P7 bounded wait` failed, for 1,107 of 493,369 waits. In nearly every such wait the block came about 60 ms before the answer, while other calls took 200 ms, so the request had not reached the council.
+
+| Pattern | Example |
+|---|---|
+| A few calls that were sent together are answered one by one, about 200 ms apart. | Ten calls from 89.7 s waited 1.2 to 2.5 s. |
+| The backlog of an outage is starved beside new calls. | The quorum returned at 21 s, and its last calls ended at 69 s. The longest waited 59.9 s, of a timeout of 60. |
+
+The load has since gained role grants, FIDO keys, forged citations, and the lists of leases, freezes and unacknowledged uses. A list must now also omit what had ended before the call. The shares of the earlier scenarios and the schedule of a seed are unchanged.
+
+## The last adversary search
+
+Two searches ran for 30 minutes on `63d6486d`, beside other work on four cores. Each finding was then replayed on `9237f40b` or later code. None broke a safety check.
+
+`bulwark-lab search --seed 7351 --workers 3` made 2,165 runs and shrank 11 findings, all of which the later code still has. All but the last row have light clients, whose calls the Byzantine members withhold.
+
+| Findings | Class | Result | Bound |
+|---|---|---|---|
+| 6 | A leader that is never replaced | A p99 of 496 to 708 ms, and 845 ms before shrinking. One tactic suffices: the leader censors or forges the inline requests, or delays its messages by 110 ms. | 450 ms |
+| 2 | One Byzantine leader, beside the restart of an honest member | 1.36 and 1.66 s, and 3.0 s before shrinking | 1.2 s |
+| 2 | A correct leader, beside such a restart | 1.13 and 2.18 s, and 2.4 s before shrinking | 1 s |
+| 1 | A correct leader is replaced | It hands over, 0.7 s after a restart beside withheld votes. That is probably the handover that a fence forces, which the manual states, in a form that the score does not excuse. | None is replaced |
+
+The worst run with two Byzantine leaders had 3.0 s against 1.6, and was not shrunk.
+
+`search --stability --seed 7352 --workers 1` made 113 runs, replaced no correct leader, and found two slow recoveries, each 1% over its bound. Neither recurred on the later code.
+An earlier one of 131 runs, with seed 4102 on `83b4185d`, found that ten principals with large requests have a correct leader replaced on slow machines. `TestFindingsOfTheSearchMeetTheirBounds` has that strategy and two of the table's.
+
+## Twenty minutes with a machine for each member
+
+Seed 18148 ran once on `60105430`, with `--rounds 40 --round-duration 30s` and `--rate 2000`, on the same kind of machines as [the short run](#a-machine-for-each-member). **It failed.**
+On six sampled member machines, other tenants took 5 to 22% on average and up to 63%. Two later commits, `7272780f` and `210de01a`, changed the client and were not in this run.
+
+| Check | Result |
+|---|---|
+| Operations; log entries; faults; membership changes | 4,657,505; 3,402,232, equal on all 31 members; 482; all 54 |
+| P1 to P5, decisions, single use, refusals, reads, lists, real-time order | No violation. All ten equivocators were convicted. |
+| `P6 clients answered` | **7,714 of 3,100,724 calls got no answer.** At `6b59d59`, on one machine, that was 46%. |
+| `P7 bounded wait` | **162 violations**, from the seconds 4, 5, 55, 60 and 548. The waits with at most f faults had a p50 of 130 ms, a p99 of 622 ms and a longest of 5.5 s. |
+| `P8 correct leader stays` | No violation: 61 view changes left a faulty leader, and 21 had more than f faults. Only 129 s had a correct leader and at most f faults. |
+| `P8 latency after an overload` | Not checked, since the overload coincided with more than f faults. |
+| `coverage` | **P7 applied to 11% of the honest submissions**, against a minimum of 20%. So the few violations of P7 and P8 show little. |
+
+**Open: a gateway starves its backlog.** The clients' logs of slow requests have timeouts at about 250 s and 530 s, a minute after an outage beside floods. Most spent the whole minute in the client's window and were never sent.
+They were of the four busiest engineers. The report's examples are of the hostile flooder, and the share of each was not counted.
+
+**Open: restarted members return slowly.** By the members' logs, 29 restarts took over 15 s until the member voted, and the longest 146 s. A member counts as faulty until then, which caused the low coverage.
+The slowest one was restarted again after 21 s, and then downloaded the whole log of 2.9 million entries before it voted. The others are not traced, and their times may also include a further fault.
+
+The check of this record took over 8 minutes and 20 GB on 8 cores.

@@ -61,3 +61,16 @@ of 30 s, presumably by view changes, and no seed produced two valid new views th
 
 The rejected designs were overlays that CI built against the current code. Each needed the product to keep a file that held exactly what it replaced, so six
 files had been split off for no other reason. They are now [patches](../experiments/README.md) against fixed commits, and those files are merged again.
+
+## Splitting the API port, the log store and the auditor
+
+The type checker listed, for each proposed split, the names that would cross the new boundary.
+
+| Split | Names that cross | Verdict |
+|---|---|---|
+| `api` into `listener`, `submit` and `query` | Submissions and reads share about 30: proofs, refusals and the checks that a member is current | Chosen, with those in a fourth package, `prover`. Otherwise `submit` would import `query`. |
+| The mirror's update and the exports, above `audit` | 101 and 96, and the tests of `audit` could not call either | Rejected. Both drive the reader's chunks and cursors. |
+| Their files and formats, below `audit` | 21 and 34 | Chosen: `audit/mirror` and `audit/export` fetch nothing. The formats need `Record` and `Filter`, which became `audit/logrecord`. |
+| A mirror's reader, `logstore.Copy`, out of the store | It uses the store's view, cursors and scan after damage | Rejected. It also reads a member's own directory. Only the writer moved. |
+
+Two golden files caught what the renames changed: an exported field appeared in the JSON of an export, and a Parquet schema has the name of its Go type.

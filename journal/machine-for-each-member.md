@@ -95,7 +95,30 @@ The relayed cuts lowered the median with redemptions by a third. They may have c
 
 ## After the choice
 
-The [manual's table](../docs/performance-machines.md#scenarios) is of `c3068164` on three new councils, and is worse than that of `9af4fe62` above in nearly every row. To tell the code from the hosts, the two then alternated on those same councils.
+This table is of `c3068164` on three new councils, and is worse than that of `9af4fe62` above in nearly every row.
+
+| Scenario | Measure | Target | Result | View changes |
+|---|---|---|---|---|
+| `steady` | p50 | | 92, 99, 112 | 0, 0, 0 |
+| | p99 | | 197, 185, 307 | |
+| `steady --redeem 0.9` | p50 | | 136, 158, 174 | 0, **1**, 0 |
+| | p99 | | 511, 592, 863 | |
+| `steps` | Highest rate within a p99 of 250 ms | 18,000 | **2,000, 2,000, 2,000**; the next step is 6,000 | 0, 0, 0 |
+| | p99 at 9,000/s | | 757, 635, 631 | |
+| `overload`: 30,000/s | Certificates a second | 34,400 | **16,979, 15,893, 12,511** | 0, 0, **1** |
+| | p99, from 3 s after it | | 165, 177, 156 | |
+| `overload-light` | Certificates a second | 0.7 of `overload` | **7,555, 7,934**, – | **3, 1**, – |
+| `leader-site-frozen` | Longest wait | 350 | **427, 600, 589** | 1, 1, 1 |
+| `leader-site-frozen-light` | Longest wait | 350 | **1,166, 914, 1,199** | **4**, 1, **3** |
+| `leader-site-frozen-peak`: 8,000/s | Longest wait | 600 | **3,407; 0.1% fail; 1.6% fail** | 1, 1, 1 |
+| `censor-colluders` | Longest wait | 1,200 | **1,456**, 958, **1,925** | **2, 2, 2** |
+| `withhold-slow-colluders` | Longest wait | 1,200 | **1,998, 1,208, 1,522** | **2**, 1, **3** |
+| `withhold-slow-colluders-light` | Longest wait | 1,200 | **9,305, 3,067, 6,995** | **4**, 1, **5** |
+| `relays-colluders` | Longest wait | 1,200 | **9,533, 2,516, 2,718** | 0, 0, 0 |
+| `ten-mute-colluders` | Longest wait | 3,500 | **3,845, 4,248, 3,950** | 10, 10, 10 |
+| `ten-leaders-mute-light` | Longest wait | 3,500 | **3,889, 4,439**, – | **11, 11**, – |
+
+To tell the code from the hosts, the two then alternated on those same councils.
 
 | Scenario | Measure | `9af4fe62` | `c3068164` |
 |---|---|---|---|
@@ -146,7 +169,7 @@ The run found four faults of the lab:
 - A resumed machine profiled for the whole duration again, so its members outlived the others and were reported as unhealthy.
 - Members that start from a generated log have a restart fence, so the first leader hands over at once. The partition of `central` therefore missed the leader, and the schedule now cuts off `north`.
 - An overloaded load machine got a certificate while the members were stopping, which the report took for a lost entry. It now also says that such a run is invalid.
-- The ten members equivocated while they flooded, and [the guarantee of evidence](../docs/protocol.md#evidence) leaves out the statements of a peer that is being ignored or has 512 unsettled ones waiting.
+- The ten members equivocated while they flooded, and [the guarantee of evidence](../docs/recovery.md#evidence) leaves out the statements of a peer that is being ignored or has 512 unsettled ones waiting.
   The scenario's test missed a conviction in 5 of 20 runs with the earlier design, and in 2 of 12 with a pause of 1.2 s after the flood. On an idle council of four, that pause gave no conviction in 1 of 10 runs.
   The kind of flood depends on the second of the clock, so I suspect the votes for future heights, but did not isolate them. `incident` now has no equivocation, and `ten-members-equivocate` checks it without a flood.
 

@@ -38,3 +38,9 @@ The model that revised the pages ran their commands as an engineer, an operator 
 | Notification | The cursor's directory did not exist. |
 
 The auditor's guide, whose blocks a test runs, had no failure.
+
+## Whole sentences
+
+Earlier cuts had kept every fact and dropped the subjects, so a rule could be read only by someone who knew it. This revision had no target for the length. Each guide starts with an example,
+and a paragraph that listed cases became a table or a list. Figures from earlier releases were measured again where one machine can do that, and otherwise moved to this journal.
+`TestEngineersGuide` and `TestDeploymentGuide` run the commands of those two pages, without the prompts and the steps that need root.

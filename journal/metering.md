@@ -157,6 +157,9 @@ go test ./internal/policy -run '^$' -bench 'EstimateWork' -benchtime 20000x   # 
 go test ./internal/policy -run '^$' -bench 'Compile' -benchtime 8x            # 27 shapes of policy text
 ```
 
+At `63b69e1`, on four saturated cores, the manual had 22 to 39 µs a unit for ordinary actions, 28 to 95 above 30,000 leases, up to 92 for other actions, 104 for redemptions,
+83 to 294 for the largest proposals, and 750 to 1,540 for the scattered import.
+
 | 2,000 resources in a registry of 200,000 | Time at a voter, of a charge of 51 ms |
 |---|---|
 | Conditions on attributes, freezes or a pattern | 7 to 8 ms |

@@ -23,6 +23,11 @@ One cache needed more. A voter checks a change set in the committed state, and r
 
 The log's time can lag behind the wall clocks after a suspension of all hosts, and that lag can shrink again. A start is compared with the earlier time and an expiry with the later one. An expiry can therefore be undone, for which the ordered rows are useless, so a change of the lag scans all principals.
 
+A log that is [ahead of the clocks](time-discontinuity.md) started a period early by its lead. With a lead of an hour on real members, a principal was approved half an hour before its start.
+A member now logs a lead as a negative lag, and a start is compared with the time that f + 1 clocks show. The same mistake was in a policy's time window, and in a later use window for a device without package `enforce`. Both follow the lead now.
+Expiries needed no change, because an early one is the safe error. An enrolled key's delay is a duration in log time, and so is right as it is.
+Freezes are read at the log's time, since their rows may be gone at an earlier one. Until the statements are logged, about a second after a restart with corrected clocks, a period still starts early; a later redemption sees the right status.
+
 ## Cost to the main job
 
 The parent of `1bc0bfa7` against itself with that commit and `545b9b36`, which hold the state machine's periods and [assertions](hardware-keys.md). The runs alternated on a shared host with 32 cores, and no principal had a period.

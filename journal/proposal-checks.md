@@ -16,7 +16,22 @@ used the Go client installed a forbid that could never match, and registered a b
 A member has the registry in memory and the change set of each pending proposal, so nothing is listed over the network. The commands and the members share `policy.ProposalCheck`.
 A review does not say what it reviews, so `Submit` asks about every approval, while `Review` knows the request and asks only about a proposal. A suspension or a revocation is never delayed.
 
-The check guards against mistakes, not against administrators. A program that encodes and signs its requests by itself skips it unless it calls `CheckProposal`, as `--ignore-problems` does.
+The check guards against mistakes, not against administrators.
+
+## Programs that sign by themselves
+
+A program that used `Sign` and `SubmitSigned`, or the JSON API, skipped that check. Two of the rejected options were then built, because each covers the other's gap.
+
+| Check | Covers | Gap |
+|---|---|---|
+| A rule of version 5, with a limit of work | Inherited attributes, which need no guess. It holds against faulty members, and against a change of an ancestor during the review. The denial is certified. | It stops after 5 ms of estimated work, which is 500 to 700 resources of three segments. An import usually repeats its mistake in every row. |
+| The whole check at admission, beside the consensus goroutine | Everything that the commands check, in a registry of any size | A faulty member can skip it, so the answer is `NOT_READY`, and the client waits for its timeout. |
+
+Members had no way to tell a mistake from an intention. Two kinds of change now say so, and the reviewer signs them with the rest. A flag in the request was rejected, because released programs could then not list the pending requests.
+Requiring a mark of "checked" was rejected too, since it would stop every harmless proposal of a released client.
+
+Above its limit the rule passes. Denying there would refuse a harmless import of 1,000 rows. `BenchmarkCheckOverrides` changes the ancestor of 20,000 resources, and takes 1.5 to 2.3 ms of the 5 ms that are charged.
+The check at admission runs once for each change set and registry, and one at a time for each administrator. A change of keys or statuses never waits for it.
 
 ## Names that a permit on a group covers
 

@@ -33,6 +33,7 @@ A use after that is decided in the same way, and costs what every use did before
 The client sends the certificate of an approval that is over an hour old, so that its use needs no member's disk.
 
 **Released clients** embed the certificate. A member looks its leaf up first and skips the QC, so they cost the bytes but not the signatures.
+Only the origin verifies it. Without that, a principal could send an invalid QC just before the expiry, and the peers, which read it afterwards, penalized the honest origin as a forger.
 The flag that an input's signatures are verified had covered the QC too. It could not stay so: an input that was admitted by its row would have passed for verified once the row was gone, and its block would have been invalid for the other members.
 
 **A member that lags** behind the approval's block waits up to 200 ms for it, and then answers `NOT_READY`.

@@ -78,6 +78,17 @@ With fsyncs of 2 s on all of four members, every request was decided within 14 s
 
 The members' part of the request path has 97 numeric constants, against 105. The rules for timing the leader shrank, but the origins' limits grew back once floods were measured, and the relays, reads and catch-up are unchanged.
 
+The target for the whole path was half of the release's 226. It is missed, and the count has grown. The method of that figure was not recorded, so both commits were counted again:
+every name with a numeric value in a `const` declaration of these packages, without tests and `iota` enumerations.
+
+| Packages | Fourth release, `12dbf6b1` | Now |
+|---|---|---|
+| `client`, `failover` | 72 | 104 |
+| `api` with `listener`, `prover`, `query` and `submit`; `admission` | 63 | 73 |
+| `mempool`, `ordering` | 38 | 48 |
+| `pacemaker`, `peers`, `relay`, `replica` | 63 | 53 |
+| Total | 236 | 278 |
+
 ## The simulator
 
 The patch ports the simulator, and 160 seeds of faults passed on an early version. It has 29 attacks for the review's holes, of which 28 passed with 4 or 7 members and one seed. They found five faults of the design, which are fixed:

@@ -16,8 +16,25 @@ From the members, the last part first applied all the others. Nothing checked th
 
 A log of an earlier release has no kept snapshots. Each member first asks its peers, and then computes the missing ones by a replay at 16 MiB/s.
 
-**Measured.** With a snapshot for every four segments the worst start took 18 s of one core. With one for every two it takes [11.7 s](../docs/audit.md#measurements), against a target of 10 s, and the snapshots take 2.8% of the log
+**Measured.** With a snapshot for every four segments the worst start took 18 s of one core. With one for every two it took 11.7 s, against a target of 10 s, and the snapshots take 2.8% of the log
 when approvals are redeemed. One for every segment would double that share, on every member's disk. Of the start, 37% verifies frames, 26% computes the digests of the states in between, and 25% applies entries.
-A size hint for the encoding of a snapshot cut its share from 20% to 14%, which was within the noise of the total. Skipping those digests would probably shorten the 26 s of a quiet council, but `--from` would then check less.
+A size hint for the encoding of a snapshot cut its share from 20% to 14%, which was within the noise of the total. A quiet council took 26 s.
 
-On 32 idle cores the start takes 8.2 s, and 32 shards of 9 million entries reach 0.37 of linear. A core beside 31 others runs at 0.71 of its own speed, so longer shards would probably miss 0.8 on that machine too.
+**A later shard skips those digests.** The shards before it recompute each of them, and `join` compares the states at the boundary, so nothing is checked less. The first shard and a plain `--from` still hash them.
+These are three alternating runs of `--shard 990/1000` on one busy core, 2.06 million entries into the log:
+
+| Log | Before, s | After, s |
+|---|---|---|
+| 300 requests/s | 9.7, 8.5, 9.2 | 7.8, 5.7, 7.3 |
+| 2 requests/s | 35.2, 32.4, 34.9 | 5.0, 5.3, 6.2 |
+
+**The share of linear.** 32 shards of a log of 9 million entries had reached 0.37. Two causes were separated, in three runs on 32 idle cores.
+
+| | Share of linear |
+|---|---|
+| Shards of 160,000 entries | 0.27, 0.29, 0.29 |
+| Shards of 1.7 million entries | 0.60, 0.61, 0.64 |
+| `openssl speed -multi 32 ed25519`, in the same runs | 0.73, 0.65, 0.69 |
+
+So the log had been too short for the start, and the rest is mostly the machine, whose 32 virtual cores probably share 16 physical ones. A log of 54 million entries takes a quarter of an hour to generate, so the cores repeated three shards.
+The shards share nothing but the page cache, which that favours. Moving the boundaries to the snapshots was not built: it gains only where a shard is so long that its start does not matter.

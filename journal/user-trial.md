@@ -54,3 +54,22 @@ A model took the same roles, on 7 members, after the fixes above. All finished.
 | Reviewer | `pending` and the console showed a proposal only as "governance". | A summary in both, and all changes in the console's details. |
 | Reviewer | `needs 2 engineer` does not count down, because it comes from the certified pending entry. | The guide says so. |
 | Administrator | No command listed the registered resources. | `bulwark resources` |
+
+## Third trial
+
+A fresh model that saw only the README and the manual did this trial at `a789b233`; no person took part. It deployed 7 members by the deployment guide, did an engineer's and an auditor's jobs, and
+explained the path of a request correctly. These confused it:
+
+| Role | What got in the way | Fix |
+|---|---|---|
+| Administrator | The deployment guide led to an import with `--suspend-missing engineer`. With only new staff in the file, that proposed to suspend the administrator `eve`, in the last of nine unmarked lines. The page never created its `desk-0` and `desk-1`. | The page starts with a whole first file and no flag, and a test runs it. The diff marks `SUSPENDS`, `REVOKES` and `LOSES` for a privileged role. |
+| Reviewer | The review of a newly enrolled key was denied with "has none of the roles", which was false. `pending` said only `no`. | Both name the enrollment delay and its end, from the principal's record, on which a quorum agrees. The reason's general text now covers keys. |
+| Engineer | A typing error and a value out of range both got "no policy permits the request". | The command and the guide say what to check and whom to ask. They name no permit, because engineers may not read the policy. |
+| Engineer | `request --out` saved a pending certificate silently, and `exec` then said that it "does not approve an action". | The report, `exec` and `redeem` print the `get --wait --out` command. |
+| Reviewer | The deciding review printed `PENDING`, then `ACCEPTED`, and never that the request was approved. | `review` labels the first as the state before, and ends with the state after. |
+| Responder | No page had a whole break-glass command, and `acknowledge` rejected `--yes`. | The engineer's guide has one, which a test runs. `acknowledge` asks for confirmation, as `review` does. |
+| Auditor | `export --out z2.csv` wrote JSON Lines. "Takes part" and `result follows` were not explained. | The extension selects the format. The guide explains both. |
+| Operator | `doctor --dir`, as the guide has it, warned that the quorum was not checked. | The warning and the guide say where to check it. It stays a warning, since the check is really missing. |
+| Evaluator | No page explained a leader's failure briefly, and the protocol page used terms before it defined them. The glossary lacked eight terms, no page showed `REDEEMED` or `FAILED`, and the README counted wrong answers that the known issues did not mark. | All are rewritten. |
+
+The fixes have tests, but no further model has tried them.

@@ -23,6 +23,13 @@ and any finding makes that check list everything.
 assigned segments took 0.003, and now follows only a membership change. [The whole member](../docs/storage.md#measured-costs) still misses the target of 0.02 cores. Its largest cost in that profile was the scrub of its own disk.
 A new member of four restored segments of 192 MB from the archive at one in 3.0 s, whether it stored them or only their index.
 
+**The scrub of the disk.** In profiles it took 0.025 cores with small segments, over half of that for their snapshots, and 0.008 with real ones. It slept after every frame, and now after each MiB.
+In three alternating pairs of runs with real segments, an idle member took 0.035, 0.023 and 0.018 cores before, and 0.008, 0.023 and 0.011 after. The machine was busy and the benchmark subtracts two measurements, so the size of the gain is uncertain.
+Two earlier runs were discarded when the load average reached 160: 0.029 before, and a negative figure after. A slower scrub would meet the target in every column, but would find damage later, and was not taken.
+
+**The p99 during a replacement.** One early run had risen from 40 to 59 ms. That did not recur in [two runs on a quiet host](../docs/catch-up.md#measurements), without any change to the backfill.
+That run's host had been busy, and the script had left 626 MB of uploads to be written back during the measurement. It now syncs first. Which of the two caused the rise was not isolated.
+
 **Not built.**
 
 | Option | Why not |

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -99,7 +99,7 @@ func TestOutsideVerifiersAcceptALiveCouncil(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	live := require.Value(torchwood.NewTileFetcher(baseURL+logstore.RoutePrefix, torchwood.WithHTTPClient(httpClient)))
+	live := require.Value(torchwood.NewTileFetcher(baseURL+segment.RoutePrefix, torchwood.WithHTTPClient(httpClient)))
 
 	t.Run("torchwood", func(t *testing.T) {
 		checkWithTorchwood(t, policy, live, entries)
@@ -124,7 +124,7 @@ func TestOutsideVerifiersAcceptALiveCouncil(t *testing.T) {
 	t.Run("tessera fsck", func(t *testing.T) {
 		verifier := require.Value(formatsnote.NewVerifier(keys.VerifierKeys[member]))
 		for _, fetcher := range []fsck.Fetcher{
-			require.Value(tesseraclient.NewHTTPFetcher(require.Value(url.Parse(baseURL+logstore.RoutePrefix)), httpClient)),
+			require.Value(tesseraclient.NewHTTPFetcher(require.Value(url.Parse(baseURL+segment.RoutePrefix)), httpClient)),
 			tesseraclient.FileFetcher{Root: staticDirectory},
 		} {
 			if err := fsck.New(keys.Origin, verifier, fetcher, hashBundle, fsck.Opts{N: 4}).Check(counciltest.NewContext(t)); err != nil {
@@ -135,7 +135,7 @@ func TestOutsideVerifiersAcceptALiveCouncil(t *testing.T) {
 	t.Run("entries need the auditor role", func(t *testing.T) {
 		_, engineer := council.Connect("eng-0000")
 		httpClient, _, _ := councilClient.HTTPClient(engineer, member)
-		fetcher := require.Value(torchwood.NewTileFetcher(baseURL+logstore.RoutePrefix, torchwood.WithHTTPClient(httpClient)))
+		fetcher := require.Value(torchwood.NewTileFetcher(baseURL+segment.RoutePrefix, torchwood.WithHTTPClient(httpClient)))
 		if _, err := fetcher.ReadEndpoint(t.Context(), "tile/entries/000"); err == nil || !strings.Contains(err.Error(), "403") {
 			t.Errorf("error %v, expected status 403", err)
 		}

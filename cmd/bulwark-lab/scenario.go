@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/scenario"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -22,7 +25,7 @@ func newScenarioCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newScenarioListCommand(), newScenarioRunCommand(), newScenarioPrepareCommand(),
-		newScenarioGenerateCommand(), newScenarioJoinCommand(), newScenarioReportCommand())
+		newScenarioGenerateCommand(), newScenarioJoinCommand(), newScenarioReportCommand(), newScenarioTimesCommand())
 	return command
 }
 
@@ -105,23 +108,13 @@ func newScenarioReportCommand() *cobra.Command {
 		Use: "report --archive FILE DIR...", Short: "Merge and check the outputs of join from all machines",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
-			council, err := scenario.ReadCouncil(archivePath)
-			if err != nil {
-				return err
-			}
-			outputs, err := scenario.FindOutputs(directories)
-			if err != nil {
-				return err
-			}
-			var failures []error
-			for _, output := range outputs {
-				result, err := output.Merge(command.Context(), council.Membership(), dataDirectory)
-				if err == nil {
-					err = printResult(result, isJSON)
+			return forEachOutput(archivePath, directories, func(output scenario.RunOutput, membership *certificate.Membership) error {
+				result, err := output.Merge(command.Context(), membership, dataDirectory)
+				if err != nil {
+					return err
 				}
-				failures = append(failures, err)
-			}
-			return errors.Join(failures...)
+				return printResult(result, isJSON)
+			})
 		},
 	}
 	command.Flags().StringVar(&archivePath, "archive", "", "the `FILE` that prepare wrote")
@@ -129,6 +122,47 @@ func newScenarioReportCommand() *cobra.Command {
 	command.Flags().BoolVar(&isJSON, "json", false, "print one line of JSON for each run")
 	markRequired(command, "archive")
 	return command
+}
+
+func newScenarioTimesCommand() *cobra.Command {
+	var archivePath string
+	var boundaries []time.Duration
+	command := &cobra.Command{
+		Use: "times --archive FILE DIR...", Short: "Show where the time went, from the outputs of join --profile",
+		Args: cobra.MinimumNArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if len(boundaries) == 1 || !slices.IsSorted(boundaries) {
+				return fmt.Errorf("--between is %v, expected at least two offsets in increasing order", boundaries)
+			}
+			return nil
+		},
+		RunE: func(_ *cobra.Command, directories []string) error {
+			return forEachOutput(archivePath, directories, func(output scenario.RunOutput, membership *certificate.Membership) error {
+				return output.WriteTimes(os.Stdout, membership, boundaries)
+			})
+		},
+	}
+	command.Flags().StringVar(&archivePath, "archive", "", "the `FILE` that prepare wrote")
+	command.Flags().DurationSliceVar(&boundaries, "between", nil, "show the periods between these `OFFSETS` from the start of the load, such as 5s,6s, instead of the phases")
+	markRequired(command, "archive")
+	return command
+}
+
+// forEachOutput calls handle for each run in directories, with the membership of the archive at archivePath. It continues after a failure, and returns all failures.
+func forEachOutput(archivePath string, directories []string, handle func(scenario.RunOutput, *certificate.Membership) error) error {
+	council, err := scenario.ReadCouncil(archivePath)
+	if err != nil {
+		return err
+	}
+	outputs, err := scenario.FindOutputs(directories)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, output := range outputs {
+		failures = append(failures, handle(output, council.Membership()))
+	}
+	return errors.Join(failures...)
 }
 
 func markRequired(command *cobra.Command, names ...string) {

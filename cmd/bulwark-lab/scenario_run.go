@@ -67,6 +67,7 @@ type localFlags struct {
 	seriesFlags
 	options                  lab.Options
 	wanPath, outputDirectory string
+	showsTimes               bool
 }
 
 func newScenarioRunCommand() *cobra.Command {
@@ -86,14 +87,17 @@ func newScenarioRunCommand() *cobra.Command {
 	flags.StringVar(&f.wanPath, "wan", "", "emulate the WAN profile in `FILE` instead of the national one")
 	flags.StringSliceVar(&f.options.LeaderOrder, "leader-order", nil, "preferred `SITES` of the leader, best first")
 	flags.StringVar(&f.outputDirectory, "out", "", "keep each run's council, with its history and the members' logs, below `DIR`")
-	flags.BoolVar(&f.options.IsProfiling, "profile", false, "write each member's CPU profile below --out")
+	flags.BoolVar(&f.options.IsProfiling, "profile", false, "write each member's CPU profile and trace below --out")
+	flags.BoolVar(&f.showsTimes, "times", false, "as --profile, and print where the time went in each phase")
+	command.MarkFlagsMutuallyExclusive("times", "json")
 	return command
 }
 
 func (f *localFlags) parse(names []string) (err error) {
 	f.options.Logger = newLogger()
+	f.options.IsProfiling = f.options.IsProfiling || f.showsTimes
 	if f.options.IsProfiling && f.outputDirectory == "" {
-		return errors.New("--profile needs --out")
+		return errors.New("--profile and --times need --out")
 	}
 	if err := (&provision.Options{Directory: ".", MemberCount: f.settings.MemberCount}).Validate(); err != nil {
 		return fmt.Errorf("--members: %w", err)
@@ -118,6 +122,9 @@ func (f *localFlags) runScenarios(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("%s: %w", next.Name, err))
 		} else {
 			failures = append(failures, printResult(result, f.isJSON))
+		}
+		if err == nil && f.showsTimes {
+			failures = append(failures, next.WriteLocalTimes(os.Stdout, result, options))
 		}
 		if ctx.Err() != nil {
 			break
@@ -168,7 +175,7 @@ func newScenarioJoinCommand() *cobra.Command {
 	flags.StringVar(&series.OutputDirectory, "out", "", "write the measurements, the history and the members' logs below `DIR`")
 	flags.StringVar(&series.DataDirectory, "data", os.TempDir(), "keep the members' data below `DIR` during a run")
 	flags.BoolVar(&series.KeepsData, "keep-data", false, "keep that data after each run, for report --data")
-	flags.BoolVar(&series.IsProfiling, "profile", false, "also write each member's CPU profile")
+	flags.BoolVar(&series.IsProfiling, "profile", false, "also write each member's CPU profile, and its trace for times")
 	markRequired(command, "archive", "machine", "machines", "start-at", "out")
 	return command
 }
@@ -216,7 +223,7 @@ func (f *joinFlags) parse(names []string) (err error) {
 // printPart prints one line, so that the outputs of many machines stay short.
 func printPart(part *scenario.Part, isJSON bool) error {
 	if part.Members != nil {
-		part.Members.Roots, part.Members.StageSamples = nil, nil // the file has them
+		part.Members.Roots, part.Members.StageSamples, part.Members.Seconds = nil, nil, nil // the file has them
 	}
 	if isJSON {
 		return json.NewEncoder(os.Stdout).Encode(part)

@@ -5,9 +5,8 @@ import "time"
 // A member tells clients how long the council's requests wait. They send it a copy only of a
 // request that has waited longer, and so is withheld. journal/load-reports.md has the reasons.
 const (
-	// The council is stalled if a request has waited for minStallDuration without any commit, or for maxUnstalledDelay.
-	minStallDuration  = 300 * time.Millisecond
-	maxUnstalledDelay = time.Second
+	// The council is stalled if a request has waited for minStallDuration without any commit.
+	minStallDuration = 300 * time.Millisecond
 	// refusalMemory is the time for which the member reports an overload after it has refused a request for one.
 	refusalMemory = 300 * time.Millisecond
 	// maxSpareDelay is the delay from which the member has no spare capacity.
@@ -44,7 +43,7 @@ type Report struct {
 func (h *loadHistory) MakeReport(load Load, now time.Time) Report {
 	return Report{
 		Delay:        load.Delay,
-		IsStalled:    min(load.Delay, now.Sub(h.committedAt)) >= minStallDuration || load.Delay >= maxUnstalledDelay,
+		IsStalled:    min(load.Delay, now.Sub(h.committedAt)) >= minStallDuration,
 		IsOverloaded: load.IsOverloaded || now.Sub(h.refusedAt) < refusalMemory,
 	}
 }

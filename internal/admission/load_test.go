@@ -17,9 +17,9 @@ func TestStallNeedsAWaitingRequestAndNoCommit(t *testing.T) {
 	}{
 		"idle":                  {0, time.Second, false, true},
 		"slow leader":           {maxSpareDelay - 1, minStallDuration - 1, false, true},
-		"slower leader":         {maxUnstalledDelay - 1, 0, false, false},
+		"slower leader":         {maxSpareDelay, 0, false, false},
 		"no commit":             {minStallDuration, minStallDuration, true, false},
-		"backlog after a stall": {maxUnstalledDelay, 0, true, false},
+		"backlog after a stall": {time.Minute, 0, false, false},
 	} {
 		table := NewTable[testTicket]()
 		commitKey(table, makeKey("engineer", 0), testTime)

@@ -47,7 +47,7 @@ func TestMemberWithoutCurrentStateServesNoEntries(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: "auditor-0"})
 		server := f.RestartWithGenesisState(0).Server
-		server.Handle("/bulk", server.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+		server.Handle("/bulk", server.Queries.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
 		f.httpClient.CloseIdleConnections()
 		status, _ := f.postJSON("/bulk", "application/json", require.Value(f.client.IssueReadToken(apitest.NewSigner("auditor-0"), 0)), nil)
 		require.Equal(t, "the status of a bulk read", status, http.StatusServiceUnavailable)
@@ -64,7 +64,7 @@ func TestBulkResponseEndsWhenAuditorLosesAccess(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				server := f.Members[0].Server
-				server.Handle("/bulk", server.RequireAuditor(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				server.Handle("/bulk", server.Queries.RequireAuditor(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 					_, _ = io.WriteString(writer, "before")
 					require.NoError(t, http.NewResponseController(writer).Flush())
 					f.Govern(change)

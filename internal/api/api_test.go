@@ -292,7 +292,7 @@ func TestSyncingMemberDoesNotAnswer(t *testing.T) {
 func TestBulkReadNeedsFreshAuditorTokenForThisMember(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		server := f.Members[0].Server
-		server.Handle("/bulk", server.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+		server.Handle("/bulk", server.Queries.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
 		issueToken := func(principal string, member certificate.MemberID) string {
 			token, err := f.client.IssueReadToken(apitest.NewSigner(principal), member)
 			f.checkError(err)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/logserver"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -18,7 +18,7 @@ import (
 // runWithStalledArchive calls test once the entry of the request pending has been evicted.
 func runWithStalledArchive(t *testing.T, test func(t *testing.T, f *fixture, pending *certificate.Request, resume func())) {
 	t.Helper()
-	apitest.RunWithLayout(t, 4, logstore.Layout{FrameBits: 2, SegmentBits: 4}, func(t *testing.T, council *apitest.Council) {
+	apitest.RunWithLayout(t, 4, segment.Layout{FrameBits: 2, SegmentBits: 4}, func(t *testing.T, council *apitest.Council) {
 		f := newFixture(t, council)
 		pending := apitest.Submit(t, f.client, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
 		for range 80 {
@@ -51,7 +51,7 @@ func TestStalledArchiveDelaysOnlyReadsOfEvictedEntries(t *testing.T) {
 func TestArchiveOutageIsReportedAsTemporary(t *testing.T) {
 	runWithStalledArchive(t, func(t *testing.T, f *fixture, pending *certificate.Request, resume func()) {
 		recorder := httptest.NewRecorder()
-		logserver.NewHandler(logserver.Config{Store: f.Store(), RequireAuditor: f.Members[0].Server.RequireAuditor}).
+		logserver.NewHandler(logserver.Config{Store: f.Store(), RequireAuditor: f.Members[0].Server.Queries.RequireAuditor}).
 			ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/log/tile/0/000.p/1", nil))
 		if recorder.Code != http.StatusServiceUnavailable {
 			t.Errorf("the status of a tile is %d, expected 503", recorder.Code)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -42,7 +42,7 @@ func TestCitationIsJudgedByTheLog(t *testing.T) {
 }
 
 func TestUseOfAnApprovalInAnEvictedSegmentNeedsNoArchive(t *testing.T) {
-	apitest.RunWithLayout(t, 4, logstore.Layout{FrameBits: 2, SegmentBits: 4}, func(t *testing.T, council *apitest.Council) {
+	apitest.RunWithLayout(t, 4, segment.Layout{FrameBits: 2, SegmentBits: 4}, func(t *testing.T, council *apitest.Council) {
 		f := newFixture(t, council)
 		f.Govern(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `@validity("1d") permit (principal, action, resource);`})
 		approve := func() *certificate.Certificate {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+
+	"github.com/bulwark-council/bulwark/internal/api/listener"
 )
 
 // encodingHeaders are the headers with which each protocol declares a request's compression, and the accepted ones.
@@ -21,7 +23,7 @@ func refuseCompression(next http.Handler) http.Handler {
 		for _, header := range encodingHeaders {
 			if encoding := request.Header.Get(header.declared); encoding != "" && encoding != "identity" {
 				writer.Header().Set(header.accepted, "identity")
-				writeError(writer, request, connect.NewError(connect.CodeUnimplemented,
+				listener.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented,
 					fmt.Errorf("%s %.40q is not supported: disable compression in the client", header.declared, encoding)))
 				return
 			}

@@ -32,7 +32,7 @@ func TestMemberThatCommitsOldBlocksDoesNotClaimAbsence(t *testing.T) {
 		checkGet(bulwarkv1.Reason_REASON_NOT_FOUND)
 		f.IsHalted.Store(true)
 		time.Sleep(10 * time.Second)
-		f.Members[0].Server.Resolve(nil, nil) // reports a commit, while the tip is 10 s old
+		f.Members[0].Server.Submissions.Resolve(nil, nil) // reports a commit, while the tip is 10 s old
 		checkGet(bulwarkv1.Reason_REASON_NOT_READY)
 	})
 }
@@ -120,7 +120,7 @@ func TestRefusalsWaitForTheBlocksThatTheMemberHasVotedFor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				server := f.Members[0].Server
-				server.Handle("/bulk", server.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+				server.Handle("/bulk", server.Queries.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
 				if test.earlier != nil {
 					f.Govern(test.earlier...)
 				}

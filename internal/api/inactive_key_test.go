@@ -45,7 +45,7 @@ func TestExpiryEndsReadsWhileTheCouncilIsHalted(t *testing.T) {
 		const lifetime = 3 * time.Second
 		council.Govern(certificate.Change{Kind: certificate.ChangeSetPeriod, Name: "auditor-0", Period: newPeriodFromNow(lifetime)})
 		council.IsHalted.Store(true)
-		council.Members[0].Server.Handle("/log", council.Members[0].Server.RequireAuditor(http.NotFoundHandler()))
+		council.Members[0].Server.Handle("/log", council.Members[0].Server.Queries.RequireAuditor(http.NotFoundHandler()))
 		httpClient, baseURL, err := council.Connect(client.Options{}).HTTPClient(apitest.NewSigner("auditor-0"), 0)
 		require.NoError(t, err)
 		readBody := func() string {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 )
 
 // maxTipAge is the age at which a source is stale. An idle council also commits blocks.
@@ -35,9 +36,9 @@ func (r *Reader) newCoverage(tip *certificate.Header) Coverage {
 }
 
 // checkCoverage also warns if tip was stale when it was fetched.
-func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, selection Range) Coverage {
+func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, selection logrecord.Range) Coverage {
 	coverage := r.newCoverage(tip)
-	if selection.isEndedBy(tip.LogSize, tip.Time) {
+	if selection.IsEndedBy(tip.LogSize, tip.Time) {
 		return coverage
 	}
 	r.mutex.Lock()
@@ -65,7 +66,7 @@ func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, sel
 }
 
 // findBounds returns the positions between which the selected blocks lie. It warns if some of them are deleted.
-func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, selection Range) (start, end position, err error) {
+func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, selection logrecord.Range) (start, end position, err error) {
 	retained, err := r.findStart(ctx, tip)
 	if err != nil {
 		return start, end, err
@@ -73,9 +74,9 @@ func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, select
 	r.warnIfDeleted(retained, selection)
 	start = retained.position
 	if selection.FromIndex != 0 || !selection.Since.IsZero() {
-		start, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool { return selection.isStartedBy(block.LogSize, block.Time) })
+		start, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool { return selection.IsStartedBy(block.LogSize, block.Time) })
 		if err == nil && start.LogSize > retained.LogSize {
-			err = r.confirmBoundary(ctx, tip, start.LogSize-1, func(at certificate.Timestamp) bool { return !selection.isStartedBy(start.LogSize, at) })
+			err = r.confirmBoundary(ctx, tip, start.LogSize-1, func(at certificate.Timestamp) bool { return !selection.IsStartedBy(start.LogSize, at) })
 		}
 	}
 	if err != nil {
@@ -86,13 +87,13 @@ func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, select
 }
 
 // findEnd returns the position, at or above minHeight, at which selection ends. It ignores where that starts.
-func (r *Reader) findEnd(ctx context.Context, tip *certificate.Header, minHeight uint64, selection Range) (position, error) {
+func (r *Reader) findEnd(ctx context.Context, tip *certificate.Header, minHeight uint64, selection logrecord.Range) (position, error) {
 	if selection.ToIndex == 0 && selection.Until.IsZero() {
 		return getPositionAfter(tip), nil
 	}
-	end, err := r.searchBlocks(ctx, tip, minHeight, func(block *certificate.Block) bool { return selection.isEndedBy(block.FirstIndex(), block.Time) })
+	end, err := r.searchBlocks(ctx, tip, minHeight, func(block *certificate.Block) bool { return selection.IsEndedBy(block.FirstIndex(), block.Time) })
 	if err == nil && end.LogSize < tip.LogSize {
-		err = r.confirmBoundary(ctx, tip, end.LogSize, func(at certificate.Timestamp) bool { return selection.isEndedBy(end.LogSize, at) })
+		err = r.confirmBoundary(ctx, tip, end.LogSize, func(at certificate.Timestamp) bool { return selection.IsEndedBy(end.LogSize, at) })
 	}
 	return end, err
 }

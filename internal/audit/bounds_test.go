@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -15,7 +16,7 @@ import (
 func checkRangeIsReadable(t *testing.T, reader *Reader, log *testLog, index uint64) {
 	t.Helper()
 	var found []uint64
-	_, err := reader.Search(t.Context(), Filter{Range: Range{FromIndex: index, ToIndex: index + 10}}, func(record Record) bool {
+	_, err := reader.Search(t.Context(), logrecord.Filter{Range: logrecord.Range{FromIndex: index, ToIndex: index + 10}}, func(record logrecord.Record) bool {
 		found = append(found, record.Index)
 		return true
 	})

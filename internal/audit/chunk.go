@@ -12,8 +12,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
@@ -29,7 +29,7 @@ const (
 	// chunkTimeout, for each worker that shares the link, ends a chunk at its last QC.
 	chunkTimeout = 2 * time.Minute
 	// locateBatchSize is the number of leaf hashes that locateFault reads at once.
-	locateBatchSize = 16 * logstore.TileWidth
+	locateBatchSize = 16 * segment.TileWidth
 )
 
 var errChunkTimeout = errors.New("no QC within the timeout of a chunk")
@@ -64,7 +64,7 @@ type chunk struct {
 	last   certificate.Header
 	source string
 	// These hold what the readMode asked for. The last frames may end after last.
-	frames  []logstore.CopiedFrame
+	frames  []segment.CopiedFrame
 	blocks  []*certificate.Block
 	entries []indexedEntry
 }
@@ -115,7 +115,7 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 		_, isFault := errors.AsType[*Fault](err)
 		// The members have what is too recent for the archive or damaged in it. Any
 		// other error would silently move the whole load to them.
-		if err == nil || !isFault && !errors.Is(err, logstore.ErrUnavailable) {
+		if err == nil || !isFault && !errors.Is(err, segment.ErrUnavailable) {
 			return result, err
 		}
 		isMissingInArchive = !isFault
@@ -149,7 +149,7 @@ func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header,
 	var finalErr error
 	result, err := retryUntilTimeout(ctx, r, r.getReadTimeout(mode), func() (*chunk, []error) {
 		result, err := r.readChunkWithSalvage(ctx, "the archive", r.config.Archive, tip, chunkRead{start: start, end: end, mode: mode})
-		if _, isFault := errors.AsType[*Fault](err); err == nil || isFault || errors.Is(err, logstore.ErrUnavailable) || archive.IsRefusal(err) {
+		if _, isFault := errors.AsType[*Fault](err); err == nil || isFault || errors.Is(err, segment.ErrUnavailable) || archive.IsRefusal(err) {
 			finalErr = err
 			return result, nil
 		}
@@ -164,7 +164,7 @@ func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSou
 	if err == nil {
 		err = r.authenticateHeader(ctx, tip, read.certified)
 	}
-	if errors.Is(err, logstore.ErrDamaged) && ctx.Err() == nil { // the cause of ctx may be another source's damage
+	if errors.Is(err, segment.ErrDamaged) && ctx.Err() == nil { // the cause of ctx may be another source's damage
 		fault := r.locateFault(ctx, tip, read.frames)
 		fault.Source, fault.Cause = name, err.Error()
 		if !fault.IsExact {
@@ -194,11 +194,11 @@ type chunkRead struct {
 	start, end uint64
 	mode       readMode
 	council    *certificate.Council
-	layout     logstore.Layout
+	layout     segment.Layout
 
 	// frames are encoded, for locateFault. frame is the last of them.
 	frames [][]byte
-	frame  *logstore.Frame
+	frame  *segment.Frame
 	// result has the blocks of frames from start and below end, some of which may follow certified.
 	result chunk
 	// suspectIndex is the first index of a frame that contradicts itself, or 0.
@@ -217,7 +217,7 @@ func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource, timeout
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errChunkTimeout)
 	defer cancel()
 	defer func() {
-		if errors.Is(context.Cause(ctx), errChunkTimeout) && c.certified != nil && !errors.Is(err, logstore.ErrDamaged) {
+		if errors.Is(context.Cause(ctx), errChunkTimeout) && c.certified != nil && !errors.Is(err, segment.ErrDamaged) {
 			err = nil // the scan reads the rest as another chunk
 		}
 	}()
@@ -233,7 +233,7 @@ func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource, timeout
 			}
 		}
 		if len(c.frames) == frameCount {
-			return fmt.Errorf("height %d: %w", height, logstore.ErrUnavailable)
+			return fmt.Errorf("height %d: %w", height, segment.ErrUnavailable)
 		}
 	}
 	return nil
@@ -245,7 +245,7 @@ func (c *chunkRead) addFrame(data []byte) error {
 		previousParent, previousLast = c.frame.Parent, c.frame.Last
 	}
 	if c.frame == nil || c.mode.keepsBlocks || c.mode.keepsFrames {
-		c.frame = new(logstore.Frame)
+		c.frame = new(segment.Frame)
 	}
 	frame := c.frame
 	if err := frame.Parse(data); err != nil {
@@ -258,9 +258,9 @@ func (c *chunkRead) addFrame(data []byte) error {
 		}
 	case frame.Parent == previousParent:
 		// The source was behind, and has now sent a longer version of its last frame.
-		return fmt.Errorf("height %d: %w", previousLast.Height+1, logstore.ErrUnavailable)
+		return fmt.Errorf("height %d: %w", previousLast.Height+1, segment.ErrUnavailable)
 	case frame.Parent != previousLast:
-		return fmt.Errorf("%w: the frame at height %d does not follow the one before", logstore.ErrDamaged, frame.FirstHeight())
+		return fmt.Errorf("%w: the frame at height %d does not follow the one before", segment.ErrDamaged, frame.FirstHeight())
 	}
 	c.frames = append(c.frames, data)
 	if err := frame.WalkChain(c.addBlock); err != nil {
@@ -271,14 +271,14 @@ func (c *chunkRead) addFrame(data []byte) error {
 		if err := c.layout.CheckInterior(frame); err != nil {
 			return err
 		}
-		copied, err := logstore.NewCopiedFrame(frame, data, func(certified *certificate.CertifiedHeader) error { return verifyQC(c.council, certified) })
+		copied, err := segment.NewCopiedFrame(frame, data, func(certified *certificate.CertifiedHeader) error { return verifyQC(c.council, certified) })
 		if err != nil {
 			return err
 		}
 		c.result.frames = append(c.result.frames, copied)
 	}
 	if c.byteCount > maxChunkBytes {
-		return fmt.Errorf("%w: no QC within %d bytes from height %d", logstore.ErrDamaged, maxChunkBytes, c.start)
+		return fmt.Errorf("%w: no QC within %d bytes from height %d", segment.ErrDamaged, maxChunkBytes, c.start)
 	}
 	if frame.Certified != nil && frame.Certified.Header.Height >= c.start {
 		c.certified = frame.Certified
@@ -331,7 +331,7 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 			return err
 		}
 	}
-	return fmt.Errorf("%w: retired keys certified a header at height %d that is not in the log", logstore.ErrDamaged, header.Height)
+	return fmt.Errorf("%w: retired keys certified a header at height %d that is not in the log", segment.ErrDamaged, header.Height)
 }
 
 // verifyQC is Council.VerifyQC, and reports an invalid QC as damage. An unknown
@@ -341,7 +341,7 @@ func verifyQC(council *certificate.Council, certified *certificate.CertifiedHead
 	if err == nil || errors.Is(err, certificate.ErrUnknownMembership) {
 		return err
 	}
-	return fmt.Errorf("%w: %w", logstore.ErrDamaged, err)
+	return fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 }
 
 // locateFault compares the entries of frames, which are consecutive, with the
@@ -352,7 +352,7 @@ func (r *Reader) locateFault(ctx context.Context, tip *certificate.Header, frame
 		first   uint64
 	)
 	for i, data := range frames {
-		frame, err := logstore.ParseFrame(data)
+		frame, err := segment.ParseFrame(data)
 		if err != nil {
 			break
 		}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -42,10 +44,10 @@ func (l *decidedLog) addRandomStep(random *rand.Rand, requests []*certificate.Re
 func TestResumedAndRangedReadsEqualOneScan(t *testing.T) {
 	log, random, directory := newDecidedLog(t), rand.New(rand.NewPCG(1, 2)), t.TempDir()
 	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
-	reader, filters := newTestReader(t, log.testLog, Config{}), []Filter{{}, {Resource: "rtu/1"}, {Action: "rtu.*"}, {Principal: "bob", Action: "firmware.push"}}
+	reader, filters := newTestReader(t, log.testLog, Config{}), []logrecord.Filter{{}, {Resource: "rtu/1"}, {Action: "rtu.*"}, {Principal: "bob", Action: "firmware.push"}}
 	exportAll := func(name string) (outputs []string) {
 		for i, filter := range filters {
-			for _, format := range []Format{FormatCSV, FormatJSONLines} {
+			for _, format := range []export.Format{export.FormatCSV, export.FormatJSONLines} {
 				path := filepath.Join(directory, fmt.Sprint(name, i, format))
 				require.Value(reader.Export(t.Context(), ExportOptions{Filter: filter, Format: format, OutputPath: path, CursorPath: path + ".cursor"}))
 				outputs = append(outputs, string(require.Value(os.ReadFile(path))))
@@ -62,7 +64,7 @@ func TestResumedAndRangedReadsEqualOneScan(t *testing.T) {
 	if !slices.Equal(exportAll("resumed"), exportAll("single")) {
 		t.Error("a resumed export differs from a single one")
 	}
-	all := searchRecords(t, reader, Filter{})
+	all := searchRecords(t, reader, logrecord.Filter{})
 	for _, record := range all {
 		if record.Request != nil && record.Request.Kind.HasTarget() && record.Subject == nil {
 			t.Fatalf("the %s at index %d has no subject", record.Request.Kind, record.Index)
@@ -74,8 +76,8 @@ func TestResumedAndRangedReadsEqualOneScan(t *testing.T) {
 		if random.IntN(2) == 0 {
 			filter.Since = first.BlockTime.Add(-time.Minute)
 		}
-		expected := filter.selectRecords(slices.Clone(all))
-		if actual := searchRecords(t, reader, filter); !slices.EqualFunc(actual, expected, func(a, b Record) bool { return reflect.DeepEqual(a, b) }) {
+		expected := filter.SelectRecords(slices.Clone(all))
+		if actual := searchRecords(t, reader, filter); !slices.EqualFunc(actual, expected, func(a, b logrecord.Record) bool { return reflect.DeepEqual(a, b) }) {
 			t.Errorf("%+v finds %d records that differ from the %d of one scan", filter, len(actual), len(expected))
 		}
 	}
@@ -86,7 +88,7 @@ func TestCursorBeyondTheLogIsNotVerified(t *testing.T) {
 	runBoth := func(logSize int) (replayErr, exportErr error) {
 		reader := newTestReader(t, newTestLog(t).grow(logSize), Config{})
 		_, replayErr = reader.Replay(t.Context(), ReplayOptions{CursorPath: filepath.Join(directory, "replay")})
-		_, exportErr = reader.Export(t.Context(), ExportOptions{Format: FormatCSV, Output: new(bytes.Buffer), CursorPath: filepath.Join(directory, "export")})
+		_, exportErr = reader.Export(t.Context(), ExportOptions{Format: export.FormatCSV, Output: new(bytes.Buffer), CursorPath: filepath.Join(directory, "export")})
 		return replayErr, exportErr
 	}
 	require.NoError(t, errors.Join(runBoth(300)))
@@ -121,7 +123,7 @@ func TestStateBeforeAnIndexHasThePolicyOfItsDecision(t *testing.T) {
 	}
 	log.decideRequests("bob", newAction(), newReview(proposal, true), newAction())
 	reader := newTestReader(t, log.testLog, Config{})
-	records := searchRecords(t, reader, Filter{Action: "gate.open"})
+	records := searchRecords(t, reader, logrecord.Filter{Action: "gate.open"})
 	if len(records) != 2 || records[0].Time != records[1].Time || records[0].Decision.PolicyDigest == records[1].Decision.PolicyDigest {
 		t.Fatalf("expected two decisions of one block under different policies, found %+v", records)
 	}

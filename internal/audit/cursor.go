@@ -9,6 +9,8 @@ import (
 	"io/fs"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
@@ -99,13 +101,8 @@ type cursor struct {
 	Next position `json:"next"`
 	// Root is the root of the log before Next.
 	Root certificate.Hash `json:"root"`
-	// EntryCount counts the entries checked or written so far.
-	EntryCount uint64 `json:"entry_count"`
-	// OutputSize is the length of the output file that holds them.
-	OutputSize int64 `json:"output_size,omitzero"`
-	// OutputDigest is the SHA-256 of those bytes, if the output is a file.
-	OutputDigest certificate.Hash `json:"output_digest,omitzero"`
-	// RecordVersion is the recordVersion with which an export began, or 0 for version 1.
+	export.Progress
+	// RecordVersion is the RecordVersion with which an export began, or 0 for version 1.
 	RecordVersion int `json:"record_version,omitzero"`
 	// IsWriting means that standard output may have received entries after Next.
 	IsWriting bool `json:"writing,omitzero"`
@@ -117,7 +114,7 @@ func (c *cursor) advance(last *certificate.Header, entryCount uint64) {
 }
 
 // findRemainder returns the bounds of the selected blocks that progress has not passed.
-func (r *Reader) findRemainder(ctx context.Context, tip *certificate.Header, selection Range, progress *cursor) (start, end position, err error) {
+func (r *Reader) findRemainder(ctx context.Context, tip *certificate.Header, selection logrecord.Range, progress *cursor) (start, end position, err error) {
 	if progress.Next.Height == 0 {
 		return r.findBounds(ctx, tip, selection)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/cputime"
@@ -35,13 +37,13 @@ func newPolicyProposal(text string) *certificate.Request {
 }
 
 // describeProposal does what the audit commands and the console do with a denied governance request.
-func describeProposal(t *testing.T, request *certificate.Request) *Record {
+func describeProposal(t *testing.T, request *certificate.Request) *logrecord.Record {
 	entry := certificate.Entry{Kind: certificate.EntryRequest, Request: request, Decision: certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonNotAdministrator}}
-	record := require.Value(ParseRecord(1, entry.Encode()))
+	record := require.Value(logrecord.ParseRecord(1, entry.Encode()))
 	record.DescribeChanges(nil)
 	changeset.Summarize(request)
-	for _, format := range []Format{FormatJSONLines, FormatCSV} {
-		encodeAllRecords(t, format, []Record{record})
+	for _, format := range []export.Format{export.FormatJSONLines, export.FormatCSV} {
+		encodeAllRecords(t, format, []logrecord.Record{record})
 	}
 	return &record
 }
@@ -57,7 +59,7 @@ func TestDeniedPolicyIsDescribedInLinearTime(t *testing.T) {
 		t.Errorf("the diff does not say that it lists no rules:\n%s", text)
 	}
 	log.requireDecision(certificate.OutcomeDenied, "eve", newPolicyProposal(newNestedPolicy(100)))
-	require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: FormatCSV, Output: io.Discard}))
+	require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: export.FormatCSV, Output: io.Discard}))
 }
 
 func TestUnreadProposalGetsNoChangesFromUploads(t *testing.T) {
@@ -69,7 +71,7 @@ func TestUnreadProposalGetsNoChangesFromUploads(t *testing.T) {
 	log.requireDecision(certificate.OutcomeDenied, "eve", proposal)
 	log.requireDecision(certificate.OutcomeDenied, "bob", proposal) // the uploads are ada's
 	log.requireDecision(certificate.OutcomePending, "ada", proposal)
-	for _, record := range searchRecords(t, newTestReader(t, log.testLog, Config{}), Filter{}) {
+	for _, record := range searchRecords(t, newTestReader(t, log.testLog, Config{}), logrecord.Filter{}) {
 		if record.Index >= firstIndex && record.Request != nil && (record.Changes != nil) != (record.Request.Principal == "ada") {
 			t.Errorf("the proposal of %s has the reason %s and %d changes", record.Request.Principal, record.Decision.Reason, len(record.Changes))
 		}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -18,8 +20,8 @@ const followInterval = time.Second
 
 // ExportOptions configures Export.
 type ExportOptions struct {
-	Filter Filter
-	Format Format
+	Filter logrecord.Filter
+	Format export.Format
 	// OutputPath is the file to write. If it is empty, Output is written instead.
 	OutputPath string
 	Output     io.Writer
@@ -44,7 +46,7 @@ type exporter struct {
 	file   stateFile[cursor]
 	cursor *cursor
 	// output is nil if Output is written.
-	output   *outputFile
+	output   *export.OutputFile
 	coverage Coverage
 }
 
@@ -68,12 +70,12 @@ func (r *Reader) Export(ctx context.Context, options ExportOptions) (*ExportResu
 	e := &exporter{ExportOptions: options, reader: r, linker: r.newLinker(&options.Filter), file: stateFile[cursor]{options.CursorPath, r.config.Council().ID(), task}}
 	err := e.open()
 	if e.output != nil {
-		defer e.output.file.Close() //nolint:errcheck // every write has been synced
+		defer e.output.File.Close() //nolint:errcheck // every write has been synced
 	}
 	if err == nil {
 		err = e.run(ctx)
 	}
-	if errors.Is(err, errOutputChanged) {
+	if errors.Is(err, export.ErrOutputChanged) {
 		err = fmt.Errorf("%w; restore it, or export to a new file with a new cursor: the entries before index %d were written", err, e.cursor.Next.LogSize)
 	}
 	if err != nil {
@@ -91,7 +93,11 @@ func (e *exporter) open() (err error) {
 	warn := func(format string, arguments ...any) { e.reader.config.OnWarning(fmt.Errorf(format, arguments...)) }
 	if e.OutputPath != "" {
 		var droppedSize int64
-		e.output, droppedSize, err = openOutputFile(e.OutputPath, e.cursor)
+		var progress *export.Progress
+		if e.cursor != nil {
+			progress = &e.cursor.Progress
+		}
+		e.output, droppedSize, err = export.OpenOutputFile(e.OutputPath, progress)
 		if err != nil {
 			return err
 		}
@@ -104,18 +110,18 @@ func (e *exporter) open() (err error) {
 		if e.CursorPath != "" && e.output == nil {
 			warn("there is no cursor %s, so the export starts at the beginning of its range", e.CursorPath)
 		}
-		e.cursor = &cursor{RecordVersion: recordVersion}
+		e.cursor = &cursor{RecordVersion: export.RecordVersion}
 	case e.cursor.IsWriting:
 		warn("the previous export stopped during a write, so entries from index %d may repeat", e.cursor.Next.LogSize)
-	case e.cursor.RecordVersion == 0 && (e.Format == FormatCSV || !e.Filter.selectsAll()):
+	case e.cursor.RecordVersion == 0 && (e.Format == export.FormatCSV || !e.Filter.SelectsAll()):
 		warn("an earlier release began this export, so it lacks the newer CSV columns, and the reviews, uses and changes that a filter now finds; export to a new file for those")
 	}
 	// Saved first, so that no crash leaves an output without a cursor.
 	e.cursor.IsWriting = false
-	if err := e.file.save(e.cursor); err != nil || e.Format != FormatCSV || e.cursor.OutputSize > 0 {
+	if err := e.file.save(e.cursor); err != nil || e.Format != export.FormatCSV || e.cursor.OutputSize > 0 {
 		return err
 	}
-	if err := e.writeOutput([]byte(strings.Join(csvColumns[:e.countColumns()], ",") + "\r\n")); err != nil {
+	if err := e.writeOutput([]byte(strings.Join(export.CSVColumns[:e.countColumns()], ",") + "\r\n")); err != nil {
 		return err
 	}
 	return e.file.save(e.cursor)
@@ -124,11 +130,11 @@ func (e *exporter) open() (err error) {
 func (e *exporter) countColumns() int {
 	switch e.cursor.RecordVersion {
 	case 0:
-		return firstColumnCount
+		return export.FirstColumnCount
 	case 2:
-		return secondColumnCount
+		return export.SecondColumnCount
 	}
-	return len(csvColumns)
+	return len(export.CSVColumns)
 }
 
 func (e *exporter) run(ctx context.Context) error {
@@ -139,7 +145,7 @@ func (e *exporter) run(ctx context.Context) error {
 			hasEnded, err = false, nil
 		}
 		if err == nil && e.output != nil {
-			err = e.output.checkUnchanged(e.cursor)
+			err = e.output.CheckUnchanged(&e.cursor.Progress)
 		}
 		if err != nil || hasEnded || !e.Follow {
 			return err
@@ -164,14 +170,14 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	}
 	e.coverage = e.reader.checkCoverage(ctx, tip, e.Filter.Range)
 	columnCount := e.countColumns()
-	mode := e.Filter.newReadMode()
-	return e.Filter.isEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
+	mode := newReadMode(&e.Filter)
+	return e.Filter.IsEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []logrecord.Record, next *chunk) func() error {
 		last := &next.last
-		records = remainder.selectRecords(records)
-		text, rest, err := e.Format.encodeRecords(records, &e.Filter, columnCount)
+		records = remainder.SelectRecords(records)
+		text, rest, err := e.Format.EncodeRecords(records, &e.Filter, columnCount)
 		recordCount := uint64(len(records))
 		return func() error {
-			for ; err == nil && len(text) > 0; text, rest, err = e.Format.encodeRecords(rest, &e.Filter, columnCount) {
+			for ; err == nil && len(text) > 0; text, rest, err = e.Format.EncodeRecords(rest, &e.Filter, columnCount) {
 				if err := e.writeOutput(text); err != nil {
 					return err
 				}
@@ -187,7 +193,7 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 }
 
 // findBounds resumes by the cursor's index if retired keys may have forged its header.
-func (e *exporter) findBounds(ctx context.Context, tip *certificate.Header, remainder Range) (start, end position, err error) {
+func (e *exporter) findBounds(ctx context.Context, tip *certificate.Header, remainder logrecord.Range) (start, end position, err error) {
 	if height := e.cursor.Next.Height; height == 0 || !e.reader.isUnderRetiredKeys(height-1) {
 		return e.reader.findRemainder(ctx, tip, remainder, e.cursor)
 	}
@@ -202,7 +208,7 @@ func (e *exporter) writeOutput(text []byte) (err error) {
 	switch {
 	case len(text) == 0:
 	case e.output != nil:
-		err = e.output.appendText(e.cursor, text)
+		err = e.output.AppendText(&e.cursor.Progress, text)
 	default:
 		writing := *e.cursor
 		writing.IsWriting = true

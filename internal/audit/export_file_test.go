@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -39,7 +41,7 @@ func (r *warningRecorder) takeText() (text string) {
 	return text
 }
 
-func newFileExport(t *testing.T, format Format) ExportOptions {
+func newFileExport(t *testing.T, format export.Format) ExportOptions {
 	path := filepath.Join(t.TempDir(), "export")
 	return ExportOptions{Format: format, OutputPath: path, CursorPath: path + ".cursor"}
 }
@@ -51,7 +53,7 @@ func flipFileBit(path string, offset int) error {
 }
 
 func TestSecondExportIsRefused(t *testing.T) {
-	reader, options := newTestReader(t, newTestLog(t).grow(100), Config{}), newFileExport(t, FormatJSONLines)
+	reader, options := newTestReader(t, newTestLog(t).grow(100), Config{}), newFileExport(t, export.FormatJSONLines)
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(options.OutputPath, link))
 	options.OnProgress = func(uint64, uint64) {
@@ -88,14 +90,14 @@ func TestExportNoticesEveryChangeOfItsFile(t *testing.T) {
 	} {
 		// After the last chunk, no further write would notice.
 		for _, isLastChunk := range []bool{false, true} {
-			reader, options := newTestReader(t, newTestLog(t).grow(1000), Config{}), newFileExport(t, FormatCSV)
+			reader, options := newTestReader(t, newTestLog(t).grow(1000), Config{}), newFileExport(t, export.FormatCSV)
 			options.OnProgress = func(doneCount, totalCount uint64) {
 				if isLastChunk == (doneCount == totalCount) {
 					require.NoError(t, change(options.OutputPath))
 				}
 			}
 			for _, run := range []string{"running", "resumed"} {
-				if _, err := reader.Export(t.Context(), options); !errors.Is(err, errOutputChanged) {
+				if _, err := reader.Export(t.Context(), options); !errors.Is(err, export.ErrOutputChanged) {
 					t.Errorf("%s file, %s export: error %v, expected errOutputChanged", name, run, err)
 				}
 				options.OnProgress = nil
@@ -111,7 +113,7 @@ func (failingWriter) Write(data []byte) (int, error) { return len(data) / 2, io.
 func TestExportToAStreamSaysWhenItMayRepeat(t *testing.T) {
 	var warnings warningRecorder
 	reader := newTestReader(t, newTestLog(t).grow(100), Config{OnWarning: warnings.record})
-	options := ExportOptions{Format: FormatJSONLines, CursorPath: filepath.Join(t.TempDir(), "cursor"), Output: failingWriter{}}
+	options := ExportOptions{Format: export.FormatJSONLines, CursorPath: filepath.Join(t.TempDir(), "cursor"), Output: failingWriter{}}
 	for _, expected := range []string{"there is no cursor", "may repeat", "^$"} {
 		_, err := reader.Export(t.Context(), options)
 		if text := warnings.takeText(); (err == nil) != (options.Output == io.Discard) || !regexp.MustCompile(expected).MatchString(text) {
@@ -123,12 +125,12 @@ func TestExportToAStreamSaysWhenItMayRepeat(t *testing.T) {
 
 func TestCSVExportOfTheFirstReleaseResumesWithItsColumns(t *testing.T) {
 	var warnings warningRecorder
-	reader, options := newTestReader(t, newTestLog(t).grow(100), Config{OnWarning: warnings.record}), newFileExport(t, FormatCSV)
+	reader, options := newTestReader(t, newTestLog(t).grow(100), Config{OnWarning: warnings.record}), newFileExport(t, export.FormatCSV)
 	require.NoError(t, os.WriteFile(options.OutputPath, require.Value(os.ReadFile("testdata/v1/export.csv")), 0o600))
 	unbounded := bytes.Replace(require.Value(os.ReadFile("testdata/v1/export.json")), []byte(`\"to\":2`), nil, 1)
 	require.NoError(t, os.WriteFile(options.CursorPath, unbounded, 0o600))
 	require.Value(reader.Export(t.Context(), options))
-	checkEachIndexOnce(t, readExportedIndexes(t, FormatCSV, require.Value(os.ReadFile(options.OutputPath))), 100)
+	checkEachIndexOnce(t, readExportedIndexes(t, export.FormatCSV, require.Value(os.ReadFile(options.OutputPath))), 100)
 	if text := warnings.takeText(); !strings.Contains(text, "an earlier release") {
 		t.Errorf("warnings %q", text)
 	}
@@ -138,15 +140,15 @@ func TestStaleSourceIsReported(t *testing.T) {
 	log := newTestLog(t).grow(100)
 	for _, test := range []struct {
 		age       time.Duration
-		selection Range
+		selection logrecord.Range
 		isStale   bool
 	}{
-		{time.Second, Range{}, false},
-		{time.Minute, Range{}, true},
-		{time.Minute, Range{Since: log.Tip.Time.Add(time.Second).Time()}, true},
-		{time.Minute, Range{ToIndex: 101}, true},
-		{time.Minute, Range{ToIndex: 100}, false},
-		{time.Minute, Range{Until: log.Tip.Time.Time()}, false},
+		{time.Second, logrecord.Range{}, false},
+		{time.Minute, logrecord.Range{}, true},
+		{time.Minute, logrecord.Range{Since: log.Tip.Time.Add(time.Second).Time()}, true},
+		{time.Minute, logrecord.Range{ToIndex: 101}, true},
+		{time.Minute, logrecord.Range{ToIndex: 100}, false},
+		{time.Minute, logrecord.Range{Until: log.Tip.Time.Time()}, false},
 	} {
 		var warnings warningRecorder
 		newReader := func() *Reader {
@@ -154,8 +156,8 @@ func TestStaleSourceIsReported(t *testing.T) {
 			reader.readClock = log.Tip.Time.Add(test.age).Time
 			return reader
 		}
-		require.Value(newReader().Search(t.Context(), Filter{Range: test.selection}, func(Record) bool { return true }))
-		result := require.Value(newReader().Export(t.Context(), ExportOptions{Filter: Filter{Range: test.selection}, Output: io.Discard}))
+		require.Value(newReader().Search(t.Context(), logrecord.Filter{Range: test.selection}, func(logrecord.Record) bool { return true }))
+		result := require.Value(newReader().Export(t.Context(), ExportOptions{Filter: logrecord.Filter{Range: test.selection}, Output: io.Discard}))
 		if text := warnings.takeText(); result.IsStale != test.isStale || test.isStale != (strings.Count(text, "stale") == 2) {
 			t.Errorf("%+v: result %+v and warnings %q", test, result, text)
 		}
@@ -183,8 +185,8 @@ func TestTileExportRepairsItsFiles(t *testing.T) {
 func TestCSVHasNoFormulaUnderAnyDelimiter(t *testing.T) {
 	for _, text := range []string{"=1", " +1", "x;=1+1;", `x;"=1`, "x; @A", "x;;-1", "x\t=1", "x,=1", "x;'=1", "x;＝1"} {
 		request := &certificate.Request{Kind: certificate.RequestAction, Justification: text, Context: require.Value(certificate.NewContext(map[string]any{"note": text}))}
-		records := []Record{{BlockTime: chaintest.GenesisTime.Time(), Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
-		line := string(encodeAllRecords(t, FormatCSV, records))
+		records := []logrecord.Record{{BlockTime: chaintest.GenesisTime.Time(), Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
+		line := string(encodeAllRecords(t, export.FormatCSV, records))
 		row := require.Value(csv.NewReader(strings.NewReader(line)).Read())
 		for _, cell := range slices.Concat(row, strings.Split(line, ";"), strings.Split(line, "\t")) {
 			if strings.IndexAny(strings.TrimLeft(cell, `" `), "=+-@＝") == 0 {

@@ -19,8 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // parquetCursorName starts with an underscore, so that Spark passes over it.
@@ -34,7 +36,7 @@ const parquetCursorName = "_export.json"
 type ParquetExport struct {
 	reader    *Reader
 	directory string
-	filter    Filter
+	filter    logrecord.Filter
 	file      stateFile[parquetCursor]
 	schedule  recheckSchedule
 	*fileLock
@@ -59,15 +61,15 @@ type parquetPart struct {
 	ToIndex uint64 `json:"to"`
 	// RowCount counts each entry once.
 	RowCount uint64 `json:"row_count"`
-	// Version is the parquetVersion of the files, or 0 for version 2.
+	// Version is the ParquetVersion of the files, or 0 for version 2.
 	Version int `json:"version,omitzero"`
 	// Files has the SHA-256 of each file, by its path in the export.
 	Files map[string]certificate.Hash `json:"files"`
 }
 
 // OpenParquetExport creates and locks the directory at path. The caller must close the result.
-func (r *Reader) OpenParquetExport(path string, filter Filter) (_ *ParquetExport, err error) {
-	if err := createDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
+func (r *Reader) OpenParquetExport(path string, filter logrecord.Filter) (_ *ParquetExport, err error) {
+	if err := export.CreateDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
 		return nil, err
 	}
 	e := &ParquetExport{reader: r, directory: path, filter: filter}
@@ -106,12 +108,12 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 	if err != nil {
 		return nil, err
 	}
-	var parts []Range
+	var parts []logrecord.Range
 	var totalCount uint64
 	outdatedCount := 0
 	for index, bits := start.LogSize, r.layout.SegmentBits; index < end.LogSize; index = (index>>bits + 1) << bits {
-		part, written := Range{FromIndex: index, ToIndex: min((index>>bits+1)<<bits, end.LogSize)}, e.cursor.Parts[index>>bits]
-		isOutdated := written.ToIndex != 0 && written.Version < parquetVersion
+		part, written := logrecord.Range{FromIndex: index, ToIndex: min((index>>bits+1)<<bits, end.LogSize)}, e.cursor.Parts[index>>bits]
+		isOutdated := written.ToIndex != 0 && written.Version < export.ParquetVersion
 		if isOutdated {
 			outdatedCount++
 		}
@@ -201,9 +203,9 @@ func (e *ParquetExport) checkNoOtherFiles() error {
 	})
 }
 
-func (e *ParquetExport) writeParts(ctx context.Context, tip *certificate.Header, parts []Range, totalCount uint64, onProgress ProgressFunc) error {
+func (e *ParquetExport) writeParts(ctx context.Context, tip *certificate.Header, parts []logrecord.Range, totalCount uint64, onProgress ProgressFunc) error {
 	workerCount, doneCount := e.reader.config.WorkerCount, uint64(0)
-	mode := e.filter.newReadMode()
+	mode := newReadMode(&e.filter)
 	// A part is no segment, so only a scan of consecutive parts can use the search index.
 	runs := slices.Collect(slices.Chunk(parts, 1))
 	if mode.query != nil {
@@ -232,7 +234,7 @@ func (e *ParquetExport) writeParts(ctx context.Context, tip *certificate.Header,
 	return group.Wait()
 }
 
-func joinConsecutiveParts(parts []Range) (runs [][]Range) {
+func joinConsecutiveParts(parts []logrecord.Range) (runs [][]logrecord.Range) {
 	for i, part := range parts {
 		if i == 0 || parts[i-1].ToIndex != part.FromIndex {
 			runs = append(runs, nil)
@@ -243,8 +245,8 @@ func joinConsecutiveParts(parts []Range) (runs [][]Range) {
 }
 
 // writeRun writes consecutive parts with one scan, and calls recordPart for each.
-func (e *ParquetExport) writeRun(ctx context.Context, tip *certificate.Header, parts []Range, mode readMode, recordPart func(*partWriter) error) error {
-	start, end, err := e.reader.findBounds(ctx, tip, Range{FromIndex: parts[0].FromIndex, ToIndex: parts[len(parts)-1].ToIndex})
+func (e *ParquetExport) writeRun(ctx context.Context, tip *certificate.Header, parts []logrecord.Range, mode readMode, recordPart func(*partWriter) error) error {
+	start, end, err := e.reader.findBounds(ctx, tip, logrecord.Range{FromIndex: parts[0].FromIndex, ToIndex: parts[len(parts)-1].ToIndex})
 	if err != nil {
 		return err
 	}
@@ -252,7 +254,7 @@ func (e *ParquetExport) writeRun(ctx context.Context, tip *certificate.Header, p
 		return fmt.Errorf("%w (the retained log now starts at index %d)", errDeletionRace, start.LogSize)
 	}
 	writer := e.newPartWriter(parts[0])
-	err = e.reader.newLinker(&e.filter).scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
+	err = e.reader.newLinker(&e.filter).scanRecords(ctx, tip, start, end, mode, func(records []logrecord.Record, next *chunk) func() error {
 		return func() error {
 			// A writer ignores the entries of other parts.
 			for len(parts) > 0 {
@@ -274,14 +276,14 @@ func (e *ParquetExport) writeRun(ctx context.Context, tip *certificate.Header, p
 		}
 	})
 	if writer.file != nil {
-		writer.file.discard()
+		writer.file.Discard()
 	}
 	return err
 }
 
-func (e *ParquetExport) newPartWriter(selection Range) *partWriter {
+func (e *ParquetExport) newPartWriter(selection logrecord.Range) *partWriter {
 	writer := &partWriter{directory: e.directory, filter: e.filter, selection: selection, number: selection.FromIndex >> e.reader.layout.SegmentBits}
-	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
-	writer.part = parquetPart{FromIndex: e.reader.getStart().LogSize, ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
+	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, segment.MaxLogSize), selection.ToIndex)
+	writer.part = parquetPart{FromIndex: e.reader.getStart().LogSize, ToIndex: selection.ToIndex, Version: export.ParquetVersion, Files: make(map[string]certificate.Hash)}
 	return writer
 }

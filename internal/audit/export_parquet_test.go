@@ -16,10 +16,12 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-func exportParquet(ctx context.Context, reader *Reader, directory string, filter Filter, onProgress ProgressFunc) (*ExportResult, error) {
+func exportParquet(ctx context.Context, reader *Reader, directory string, filter logrecord.Filter, onProgress ProgressFunc) (*ExportResult, error) {
 	export, err := reader.OpenParquetExport(directory, filter)
 	if err != nil {
 		return nil, err
@@ -29,9 +31,9 @@ func exportParquet(ctx context.Context, reader *Reader, directory string, filter
 }
 
 // readParquetRows also checks that each row is in the partition of its day.
-func readParquetRows(t *testing.T, directory string) (rows []parquetRow, indexes []int) {
+func readParquetRows(t *testing.T, directory string) (rows []export.ParquetRow, indexes []int) {
 	for _, path := range require.Value(filepath.Glob(filepath.Join(directory, "*", "*.parquet"))) {
-		for _, row := range require.Value(parquet.ReadFile[parquetRow](path)) {
+		for _, row := range require.Value(parquet.ReadFile[export.ParquetRow](path)) {
 			if day := "day=" + certificate.Timestamp(row.Time).Time().Format(time.DateOnly); day != filepath.Base(filepath.Dir(path)) {
 				t.Fatalf("%s holds a row of %s", path, day)
 			}
@@ -47,12 +49,12 @@ func TestParquetExportHoldsEachEntryOnce(t *testing.T) {
 	log.commit(log.Append(24 * time.Hour))
 	reader := newTestReader(t, log.grow(1500), Config{WorkerCount: 1, OnWarning: warnings.record})
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := exportParquet(ctx, reader, directory, Filter{}, func(uint64, uint64) { cancel() }); !errors.Is(err, context.Canceled) {
+	if _, err := exportParquet(ctx, reader, directory, logrecord.Filter{}, func(uint64, uint64) { cancel() }); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error %v, expected a cancellation", err)
 	}
 	check := func(logSize int, expectedWarning string) {
 		t.Helper()
-		result := require.Value(exportParquet(t.Context(), reader, directory, Filter{}, nil))
+		result := require.Value(exportParquet(t.Context(), reader, directory, logrecord.Filter{}, nil))
 		_, indexes := readParquetRows(t, directory)
 		checkEachIndexOnce(t, indexes, logSize)
 		if text := warnings.takeText(); result.EntryCount != uint64(logSize) || !strings.Contains(text, expectedWarning) || expectedWarning == "" && text != "" {
@@ -69,23 +71,23 @@ func TestParquetExportHoldsEachEntryOnce(t *testing.T) {
 		check(2100, "from index 512")
 	}
 
-	requireFailure := func(reader *Reader, filter Filter, expected string) {
+	requireFailure := func(reader *Reader, filter logrecord.Filter, expected string) {
 		t.Helper()
 		if _, err := exportParquet(t.Context(), reader, directory, filter, nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected %q", err, expected)
 		}
 	}
-	requireFailure(reader, Filter{BreakGlass: true}, "it belongs to")
-	requireFailure(newTestReader(t, newTestLog(t).grow(2500), Config{}), Filter{}, ErrFork.Error())
+	requireFailure(reader, logrecord.Filter{BreakGlass: true}, "it belongs to")
+	requireFailure(newTestReader(t, newTestLog(t).grow(2500), Config{}), logrecord.Filter{}, ErrFork.Error())
 	require.NoError(t, os.Link(path, path+".copy.parquet"))
-	requireFailure(reader, Filter{}, "copy.parquet is not listed")
+	requireFailure(reader, logrecord.Filter{}, "copy.parquet is not listed")
 	require.NoError(t, errors.Join(os.Remove(path+".copy.parquet"), os.Remove(filepath.Join(directory, parquetCursorName))))
-	requireFailure(reader, Filter{}, "is not listed")
+	requireFailure(reader, logrecord.Filter{}, "is not listed")
 }
 
 func TestParquetColumns(t *testing.T) {
 	reader, directory := newTestReader(t, newReviewedLog(t).testLog, Config{}), t.TempDir()
-	require.Value(exportParquet(t.Context(), reader, directory, Filter{Resource: "rtu/2"}, nil))
+	require.Value(exportParquet(t.Context(), reader, directory, logrecord.Filter{Resource: "rtu/2"}, nil))
 	rows, _ := readParquetRows(t, directory)
 	if len(rows) != 3 {
 		t.Fatalf("%d rows, expected a request, its review and its decision", len(rows))
@@ -96,14 +98,14 @@ func TestParquetColumns(t *testing.T) {
 		decision.Kind != "decision" || !slices.Equal(decision.Reviewers, []string{"bob"}) {
 		t.Errorf("rows %+v", rows)
 	}
-	require.MatchFixture(t, "testdata/parquet.schema", []byte(parquet.SchemaOf(parquetRow{}).String()+"\n"))
+	require.MatchFixture(t, "testdata/parquet.schema", []byte(parquet.SchemaOf(export.ParquetRow{}).String()+"\n"))
 }
 
 // A filter makes the export parse each action, which it otherwise avoids.
 func TestParquetRowsDoNotDependOnTheFilter(t *testing.T) {
 	for _, log := range []*testLog{newTestLog(t).grow(300), newReviewedLog(t).testLog} {
 		var files [2][]parquet.Row
-		for i, filter := range []Filter{{Range: Range{FromIndex: 10, ToIndex: 200}}, {Range: Range{FromIndex: 10, ToIndex: 200}, Action: "*"}} {
+		for i, filter := range []logrecord.Filter{{Range: logrecord.Range{FromIndex: 10, ToIndex: 200}}, {Range: logrecord.Range{FromIndex: 10, ToIndex: 200}, Action: "*"}} {
 			directory := t.TempDir()
 			require.Value(exportParquet(t.Context(), newTestReader(t, log, Config{}), directory, filter, nil))
 			data := require.Value(os.ReadFile(filepath.Join(directory, "day=2027-01-01", "part-000000.parquet")))
@@ -129,7 +131,7 @@ func TestParquetHasARowForEachResourceOfAFleet(t *testing.T) {
 	reader := newTestReader(t, log.testLog, Config{OnWarning: warnings.record})
 	check := func(expectedWarning string) {
 		t.Helper()
-		result := require.Value(exportParquet(t.Context(), reader, directory, Filter{}, nil))
+		result := require.Value(exportParquet(t.Context(), reader, directory, logrecord.Filter{}, nil))
 		rows, indexes := readParquetRows(t, directory)
 		var matches, listed []string
 		for _, row := range rows {
@@ -152,7 +154,7 @@ func TestParquetHasARowForEachResourceOfAFleet(t *testing.T) {
 
 	// The parts of the first Parquet release have no version, and its cursor no checksum.
 	cursorPath := filepath.Join(directory, parquetCursorName)
-	cursor := bytes.ReplaceAll(require.Value(os.ReadFile(cursorPath)), fmt.Appendf(nil, `"version": %d,`, parquetVersion), nil)
+	cursor := bytes.ReplaceAll(require.Value(os.ReadFile(cursorPath)), fmt.Appendf(nil, `"version": %d,`, export.ParquetVersion), nil)
 	cursor = regexp.MustCompile(`"checksum": \d+,`).ReplaceAll(cursor, nil)
 	require.NoError(t, os.WriteFile(cursorPath, cursor, 0o600))
 	check("of an earlier release again")
@@ -163,12 +165,12 @@ func TestParquetRepeatsNoLargeCellForAFleet(t *testing.T) {
 	log, directory := newDecidedLog(t), t.TempDir()
 	log.decideRequests("ada", &certificate.Request{
 		Kind: certificate.RequestAction, Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2", "pump/3"})),
-		Context: require.Value(certificate.NewContext(map[string]any{"note": strings.Repeat("x", 2*maxRepeatedCellSize)})),
+		Context: require.Value(certificate.NewContext(map[string]any{"note": strings.Repeat("x", 2*export.MaxRepeatedCellSize)})),
 	})
-	require.Value(exportParquet(t.Context(), newTestReader(t, log.testLog, Config{}), directory, Filter{Action: "pump.start"}, nil))
+	require.Value(exportParquet(t.Context(), newTestReader(t, log.testLog, Config{}), directory, logrecord.Filter{Action: "pump.start"}, nil))
 	rows, _ := readParquetRows(t, directory)
 	require.Equal(t, "the number of rows", len(rows), 3)
 	for i, row := range rows {
-		require.Equal(t, "whether a row has the context", len(row.Context) > maxRepeatedCellSize, i == 0)
+		require.Equal(t, "whether a row has the context", len(row.Context) > export.MaxRepeatedCellSize, i == 0)
 	}
 }

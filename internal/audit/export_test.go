@@ -18,7 +18,9 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -28,18 +30,18 @@ func TestSearch(t *testing.T) {
 	reader := newTestReader(t, log, Config{})
 	since, until := chaintest.GenesisTime.Add(5*time.Second).Time(), chaintest.GenesisTime.Add(20*time.Second).Time()
 	for _, test := range []struct {
-		filter  Filter
+		filter  logrecord.Filter
 		isMatch func(index int, blockTime time.Time) bool
 	}{
-		{Filter{Range: Range{FromIndex: 333, ToIndex: 777}}, func(i int, _ time.Time) bool { return i >= 333 && i < 777 }},
-		{Filter{Range: Range{Since: since, Until: until}}, func(_ int, at time.Time) bool { return !at.Before(since) && at.Before(until) }},
-		{Filter{Range: Range{Since: until.Add(time.Hour)}}, func(int, time.Time) bool { return false }},
-		{Filter{Principal: "eng-3", Outcome: certificate.OutcomeDenied}, func(i int, _ time.Time) bool { return i%7 == 3 && i%5 == 0 }},
-		{Filter{Action: "floodgate.*", Resource: "floodgate/south/*"}, func(i int, _ time.Time) bool { return i%2 == 1 }},
-		{Filter{Resource: "floodgate/south"}, func(i int, _ time.Time) bool { return i%2 == 1 }},
-		{Filter{Resource: "floodgate/*"}, func(int, time.Time) bool { return true }},
-		{Filter{Resource: "floodgate/sou"}, func(int, time.Time) bool { return false }},
-		{Filter{BreakGlass: true}, func(int, time.Time) bool { return false }},
+		{logrecord.Filter{Range: logrecord.Range{FromIndex: 333, ToIndex: 777}}, func(i int, _ time.Time) bool { return i >= 333 && i < 777 }},
+		{logrecord.Filter{Range: logrecord.Range{Since: since, Until: until}}, func(_ int, at time.Time) bool { return !at.Before(since) && at.Before(until) }},
+		{logrecord.Filter{Range: logrecord.Range{Since: until.Add(time.Hour)}}, func(int, time.Time) bool { return false }},
+		{logrecord.Filter{Principal: "eng-3", Outcome: certificate.OutcomeDenied}, func(i int, _ time.Time) bool { return i%7 == 3 && i%5 == 0 }},
+		{logrecord.Filter{Action: "floodgate.*", Resource: "floodgate/south/*"}, func(i int, _ time.Time) bool { return i%2 == 1 }},
+		{logrecord.Filter{Resource: "floodgate/south"}, func(i int, _ time.Time) bool { return i%2 == 1 }},
+		{logrecord.Filter{Resource: "floodgate/*"}, func(int, time.Time) bool { return true }},
+		{logrecord.Filter{Resource: "floodgate/sou"}, func(int, time.Time) bool { return false }},
+		{logrecord.Filter{BreakGlass: true}, func(int, time.Time) bool { return false }},
 	} {
 		var found, expected []int
 		for index, entry := range log.Entries {
@@ -47,7 +49,7 @@ func TestSearch(t *testing.T) {
 				expected = append(expected, index)
 			}
 		}
-		_, err := reader.Search(t.Context(), test.filter, func(record Record) bool {
+		_, err := reader.Search(t.Context(), test.filter, func(record logrecord.Record) bool {
 			found = append(found, int(record.Index))
 			return true
 		})
@@ -56,13 +58,13 @@ func TestSearch(t *testing.T) {
 		}
 	}
 	callCount := 0
-	if _, err := reader.Search(t.Context(), Filter{}, func(Record) bool { callCount++; return false }); err != nil || callCount != 1 {
+	if _, err := reader.Search(t.Context(), logrecord.Filter{}, func(logrecord.Record) bool { callCount++; return false }); err != nil || callCount != 1 {
 		t.Errorf("stopped search: %d calls, error %v", callCount, err)
 	}
 }
 
-func readExportedIndexes(t *testing.T, format Format, data []byte) (indexes []int) {
-	if format == FormatCSV {
+func readExportedIndexes(t *testing.T, format export.Format, data []byte) (indexes []int) {
+	if format == export.FormatCSV {
 		for _, row := range require.Value(csv.NewReader(bytes.NewReader(data)).ReadAll())[1:] {
 			if justification := row[9]; justification != `'=HYPERLINK("x"), line two` {
 				t.Fatalf("justification %q is not neutralized", justification)
@@ -91,7 +93,7 @@ func checkEachIndexOnce(t *testing.T, indexes []int, logSize int) {
 }
 
 func TestInterruptedExportLosesAndRepeatsNothing(t *testing.T) {
-	for _, format := range []Format{FormatJSONLines, FormatCSV} {
+	for _, format := range []export.Format{export.FormatJSONLines, export.FormatCSV} {
 		log, path := newTestLog(t).grow(3000), filepath.Join(t.TempDir(), "export")
 		reader := newTestReader(t, log, Config{WorkerCount: 1})
 		options := ExportOptions{Format: format, OutputPath: path, CursorPath: path + ".cursor"}
@@ -139,10 +141,10 @@ func TestInterruptedExportLosesAndRepeatsNothing(t *testing.T) {
 func TestExportFollowsUntilTheRangeEnds(t *testing.T) {
 	log := newTestLog(t).grow(100)
 	var output bytes.Buffer
-	options := ExportOptions{Filter: Filter{Range: Range{ToIndex: 250}}, Format: FormatCSV, Output: &output, Follow: true}
+	options := ExportOptions{Filter: logrecord.Filter{Range: logrecord.Range{ToIndex: 250}}, Format: export.FormatCSV, Output: &output, Follow: true}
 	options.OnProgress = func(uint64, uint64) { log.grow(300) }
 	require.Value(newTestReader(t, log, Config{}).Export(t.Context(), options))
-	checkEachIndexOnce(t, readExportedIndexes(t, FormatCSV, output.Bytes()), 250)
+	checkEachIndexOnce(t, readExportedIndexes(t, export.FormatCSV, output.Bytes()), 250)
 }
 
 func exportTiles(ctx context.Context, reader *Reader, path string, onProgress ProgressFunc) (*certificate.Checkpoint, error) {
@@ -165,10 +167,10 @@ func TestExportTilesResumesAndMatchesTheMembers(t *testing.T) {
 		handler := log.grow(logSize).newHandler()
 		require.Value(exportTiles(t.Context(), reader, directory, nil))
 		paths := []string{"checkpoint"}
-		for _, tile := range tlog.NewTiles(logstore.TileHeight, 0, int64(logSize)) {
-			if paths = append(paths, logstore.FormatTilePath(tile)); tile.L == 0 {
-				tile.L = logstore.BundleLevel
-				paths = append(paths, logstore.FormatTilePath(tile))
+		for _, tile := range tlog.NewTiles(segment.TileHeight, 0, int64(logSize)) {
+			if paths = append(paths, segment.FormatTilePath(tile)); tile.L == 0 {
+				tile.L = segment.BundleLevel
+				paths = append(paths, segment.FormatTilePath(tile))
 			}
 		}
 		for _, path := range paths {
@@ -201,9 +203,9 @@ func TestExportedTilesGetTheModeOfTheirDirectory(t *testing.T) {
 	checkMode("tile/1", 0o750)
 }
 
-func encodeAllRecords(t *testing.T, format Format, records []Record) []byte {
+func encodeAllRecords(t *testing.T, format export.Format, records []logrecord.Record) []byte {
 	t.Helper()
-	text, rest, err := format.encodeRecords(records, &Filter{}, len(csvColumns))
+	text, rest, err := format.EncodeRecords(records, &logrecord.Filter{}, len(export.CSVColumns))
 	if err != nil || len(rest) > 0 {
 		t.Fatalf("%d records are left, with the error %v", len(rest), err)
 	}
@@ -213,8 +215,8 @@ func encodeAllRecords(t *testing.T, format Format, records []Record) []byte {
 func TestExportEscapesControlCharacters(t *testing.T) {
 	const text = "a\x1b[2J\r\u009b\u202e"
 	request := &certificate.Request{Kind: certificate.RequestAction, Justification: text, Context: require.Value(certificate.NewContext(map[string]any{"note": text}))}
-	records := []Record{{Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
-	for _, format := range []Format{FormatJSONLines, FormatCSV} {
+	records := []logrecord.Record{{Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
+	for _, format := range []export.Format{export.FormatJSONLines, export.FormatCSV} {
 		line := strings.TrimSpace(string(encodeAllRecords(t, format, records)))
 		if strings.ContainsAny(line, "\x1b\r\u009b\u202e") || strings.Count(line, `[2J\r\u009b\u202e`) != 2 {
 			t.Errorf("the %s line is %q, expected the justification and the context with escapes", format, line)
@@ -238,10 +240,10 @@ func TestStateFileFixtures(t *testing.T) {
 	reader, directory := newTestReader(t, log, Config{}), t.TempDir()
 	require.Value(reader.Replay(t.Context(), ReplayOptions{CursorPath: filepath.Join(directory, "replay.json")}))
 	require.Value(reader.Export(t.Context(), ExportOptions{
-		Filter: Filter{Range: Range{ToIndex: 2}}, Format: FormatCSV,
+		Filter: logrecord.Filter{Range: logrecord.Range{ToIndex: 2}}, Format: export.FormatCSV,
 		OutputPath: filepath.Join(directory, "export.csv"), CursorPath: filepath.Join(directory, "export.json"),
 	}))
-	require.Value(reader.Export(t.Context(), ExportOptions{Filter: Filter{Range: Range{ToIndex: 2}}, Format: FormatJSONLines, OutputPath: filepath.Join(directory, "export.jsonl")}))
+	require.Value(reader.Export(t.Context(), ExportOptions{Filter: logrecord.Filter{Range: logrecord.Range{ToIndex: 2}}, Format: export.FormatJSONLines, OutputPath: filepath.Join(directory, "export.jsonl")}))
 	if _, _, err := reader.Monitor(t.Context(), filepath.Join(directory, "monitor.json")); err != nil {
 		t.Fatal(err)
 	}
@@ -270,10 +272,10 @@ func TestCSVHasARowForEachResourceOfAFleet(t *testing.T) {
 	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
 	log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewApprovalRequest(certificate.RequestRevoke, log.approveFleet())))
 	var output bytes.Buffer
-	require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: FormatCSV, Output: &output}))
+	require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: export.FormatCSV, Output: &output}))
 	var matches []string
 	for _, row := range require.Value(csv.NewReader(&output).ReadAll()) {
-		getCell := func(name string) string { return row[slices.Index(csvColumns, name)] }
+		getCell := func(name string) string { return row[slices.Index(export.CSVColumns, name)] }
 		if getCell("resource") == "pump/2" || getCell("target_resource") == "pump/2" {
 			matches = append(matches, getCell("request_kind")+" "+getCell("context"))
 		}
@@ -291,7 +293,7 @@ func TestCSVOfLargeFleetsIsBoundedAndResumes(t *testing.T) {
 		names[i] = fmt.Sprintf("pump/%s/%04d", strings.Repeat("a", 200), i)
 	}
 	directory := t.TempDir()
-	options := ExportOptions{Format: FormatCSV, OutputPath: filepath.Join(directory, "log.csv"), CursorPath: filepath.Join(directory, "cursor")}
+	options := ExportOptions{Format: export.FormatCSV, OutputPath: filepath.Join(directory, "log.csv"), CursorPath: filepath.Join(directory, "cursor")}
 	for range 2 {
 		for range fleetCount {
 			log.decideRequests("ada", &certificate.Request{
@@ -309,8 +311,8 @@ func TestCSVOfLargeFleetsIsBoundedAndResumes(t *testing.T) {
 		t.Errorf("%d rows have the context, expected the first of each of %d fleets", count, 2*fleetCount)
 	}
 
-	record := searchRecords(t, newTestReader(t, log.testLog, Config{}), Filter{Action: "unknown"})[0]
-	if text, rest, err := FormatCSV.encodeRecords(slices.Repeat([]Record{record}, 100), &Filter{}, len(csvColumns)); err != nil || len(rest) == 0 || len(text) > 2*maxEncodedSize {
-		t.Errorf("one call encoded %d bytes and left %d records, with the error %v; expected about %d bytes", len(text), len(rest), err, maxEncodedSize)
+	record := searchRecords(t, newTestReader(t, log.testLog, Config{}), logrecord.Filter{Action: "unknown"})[0]
+	if text, rest, err := export.FormatCSV.EncodeRecords(slices.Repeat([]logrecord.Record{record}, 100), &logrecord.Filter{}, len(export.CSVColumns)); err != nil || len(rest) == 0 || len(text) > 2*export.MaxEncodedSize {
+		t.Errorf("one call encoded %d bytes and left %d records, with the error %v; expected about %d bytes", len(text), len(rest), err, export.MaxEncodedSize)
 	}
 }

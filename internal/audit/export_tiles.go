@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
@@ -12,8 +14,11 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // recheckCostRatio keeps the checks of the existing files of a following export
@@ -39,18 +44,18 @@ func (s *recheckSchedule) runIfDue(check func() error) error {
 // TileExport is a static C2SP tlog-tiles directory, locked against other exports.
 type TileExport struct {
 	reader    *Reader
-	directory tileDirectory
+	directory export.TileDirectory
 	schedule  recheckSchedule
 	*fileLock
 }
 
 // OpenTileExport creates and locks the directory at path. The caller must close the result.
 func (r *Reader) OpenTileExport(path string) (*TileExport, error) {
-	if err := createDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
+	if err := export.CreateDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
 		return nil, err
 	}
 	lock, err := lockFile(filepath.Join(path, lockExtension))
-	return &TileExport{reader: r, directory: tileDirectory(path), fileLock: lock}, err
+	return &TileExport{reader: r, directory: export.TileDirectory(path), fileLock: lock}, err
 }
 
 // Update brings the directory up to a current checkpoint, which it returns. The
@@ -59,7 +64,7 @@ func (r *Reader) OpenTileExport(path string) (*TileExport, error) {
 // those that are missing or changed again.
 func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*certificate.Checkpoint, error) {
 	r, directory := e.reader, e.directory
-	old, err := directory.readCheckpoint(r.config.Council())
+	old, err := readTileCheckpoint(directory, r.config.Council())
 	if err != nil {
 		return nil, err
 	}
@@ -84,15 +89,15 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 			return nil, cmp.Or(err, fmt.Errorf("the checkpoint in %s is not of this log; keep it as evidence, and export to an empty directory", directory))
 		}
 	}
-	missing, intactSize := []Range{{FromIndex: old.LogSize &^ (logstore.TileWidth - 1), ToIndex: checkpoint.LogSize}}, old.LogSize
+	missing, intactSize := []logrecord.Range{{FromIndex: old.LogSize &^ (segment.TileWidth - 1), ToIndex: checkpoint.LogSize}}, old.LogSize
 	if err := e.schedule.runIfDue(func() (err error) {
-		missing, err = directory.listMissingLeaves(ctx, checkpoint.LogSize, r.config.WorkerCount)
+		missing, err = directory.ListMissingLeaves(ctx, checkpoint.LogSize, r.config.WorkerCount)
 		intactSize = 0
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	if len(missing) > 0 && min(missing[0].FromIndex+logstore.TileWidth, checkpoint.LogSize) <= old.LogSize && intactSize == 0 {
+	if len(missing) > 0 && min(missing[0].FromIndex+segment.TileWidth, checkpoint.LogSize) <= old.LogSize && intactSize == 0 {
 		e.warnOfChange(missing[0].FromIndex)
 	}
 	for _, selection := range missing {
@@ -102,9 +107,9 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 		}
 	}
 	verified := newVerifiedTiles(r, directory, tree, old.LogSize)
-	for _, tile := range tlog.NewTiles(logstore.TileHeight, int64(intactSize), tree.N) { // lowest level first
+	for _, tile := range tlog.NewTiles(segment.TileHeight, int64(intactSize), tree.N) { // lowest level first
 		// A partial tile has no parent that would reveal a change.
-		if isPartial := tile.W < logstore.TileWidth; tile.L > 0 || isPartial {
+		if isPartial := tile.W < segment.TileWidth; tile.L > 0 || isPartial {
 			if err := e.updateTile(ctx, tip, verified, tile, isPartial); err != nil {
 				e.schedule = recheckSchedule{}
 				return nil, err
@@ -114,14 +119,14 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	if _, err := tlog.TileHashReader(tree, directory).ReadHashes([]int64{tlog.StoredHashIndex(0, tree.N-1)}); err != nil {
 		return nil, fmt.Errorf("the tiles in %s do not match the checkpoint; export to an empty directory: %w", directory, err)
 	}
-	r.checkCoverage(ctx, tip, Range{})
-	return checkpoint, directory.writeFile("checkpoint", checkpoint.Note)
+	r.checkCoverage(ctx, tip, logrecord.Range{})
+	return checkpoint, directory.WriteFile("checkpoint", checkpoint.Note)
 }
 
 // checkResumable fails if the council has deleted entries that an export of exportedSize entries lacks.
 func (e *TileExport) checkResumable(ctx context.Context, tip *certificate.Header, exportedSize uint64) error {
 	start, err := e.reader.findStart(ctx, tip)
-	if index := exportedSize &^ (logstore.TileWidth - 1); err == nil && index < start.LogSize {
+	if index := exportedSize &^ (segment.TileWidth - 1); err == nil && index < start.LogSize {
 		err = fmt.Errorf("%w; a tile export holds the whole log, so use another format, or a mirror from the genesis", start.newDeletedError(fmt.Sprintf("entry %d", index)))
 	}
 	return err
@@ -134,8 +139,8 @@ func (e *TileExport) warnOfChange(index uint64) {
 // updateTile makes tile and the files below it match verified. It writes only hashes from
 // there. Unless needsAuthentication is set, it accepts a file that matches the tiles below it.
 func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, verified *verifiedTiles, tile tlog.Tile, needsAuthentication bool) error {
-	computed, err := e.directory.computeTile(tile)
-	stored, _ := e.directory.readTile(tile) // an unreadable file is written again
+	computed, err := e.directory.ComputeTile(tile)
+	stored, _ := e.directory.ReadTile(tile) // an unreadable file is written again
 	if err != nil || !needsAuthentication && bytes.Equal(stored, computed) {
 		return err
 	}
@@ -143,13 +148,13 @@ func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, ve
 	if err != nil {
 		return err
 	}
-	if first := uint64(tile.N) * logstore.TileWidth; tile.L == 0 && !bytes.Equal(computed, expected) {
+	if first := uint64(tile.N) * segment.TileWidth; tile.L == 0 && !bytes.Equal(computed, expected) {
 		e.warnOfChange(first)
-		return e.reader.writeLeafTiles(ctx, tip, e.directory, Range{FromIndex: first, ToIndex: first + uint64(tile.W)}, nil)
+		return e.reader.writeLeafTiles(ctx, tip, e.directory, logrecord.Range{FromIndex: first, ToIndex: first + uint64(tile.W)}, nil)
 	}
 	for i := range tile.W {
 		if offset := i * tlog.HashSize; tlog.Hash(computed[offset:]) != tlog.Hash(expected[offset:]) {
-			if err := e.updateTile(ctx, tip, verified, getChildTile(tile, i), true); err != nil {
+			if err := e.updateTile(ctx, tip, verified, export.GetChildTile(tile, i), true); err != nil {
 				return err
 			}
 		}
@@ -157,7 +162,7 @@ func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, ve
 	if bytes.Equal(stored, expected) {
 		return nil
 	}
-	return e.directory.writeTile(tile, expected)
+	return e.directory.WriteTile(tile, expected)
 }
 
 // fetchCheckpointAndTip returns the newest checkpoint, and a tip that covers it.
@@ -167,7 +172,7 @@ func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64, e
 	if err != nil {
 		return nil, nil, err
 	}
-	tip, err := r.fetchCertifiedTip(ctx, Range{})
+	tip, err := r.fetchCertifiedTip(ctx, logrecord.Range{})
 	if err == nil && tip.Header.LogSize < checkpoint.LogSize {
 		err = fmt.Errorf("%w: the tip has %d entries, and the checkpoint %d", ErrNoSource, tip.Header.LogSize, checkpoint.LogSize)
 	}
@@ -195,7 +200,7 @@ func (r *Reader) fetchFinalCheckpoint(ctx context.Context, minLogSize uint64, ti
 }
 
 // writeLeafTiles writes the entry bundles and level-0 tiles of a range that starts at a tile.
-func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, directory tileDirectory, selection Range, onProgress ProgressFunc) error {
+func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, directory export.TileDirectory, selection logrecord.Range, onProgress ProgressFunc) error {
 	if retained := r.getStart(); selection.FromIndex < retained.LogSize {
 		return retained.newDeletedError(fmt.Sprintf("entry %d, whose tile is damaged", selection.FromIndex))
 	}
@@ -206,9 +211,9 @@ func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, di
 	var bundle [][]byte
 	return r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
 		return func() error {
-			for index, entry := range selection.selectEntries(next.blocks) {
-				if bundle = append(bundle, entry); len(bundle) == logstore.TileWidth || index+1 == selection.ToIndex {
-					if err := directory.writeLeafTile(int64(index/logstore.TileWidth), bundle); err != nil {
+			for index, entry := range selection.SelectEntries(next.blocks) {
+				if bundle = append(bundle, entry); len(bundle) == segment.TileWidth || index+1 == selection.ToIndex {
+					if err := directory.WriteLeafTile(int64(index/segment.TileWidth), bundle); err != nil {
 						return err
 					}
 					bundle = nil
@@ -218,4 +223,20 @@ func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, di
 			return nil
 		}
 	})
+}
+
+// readTileCheckpoint returns one of size 0 if d has none yet.
+func readTileCheckpoint(d export.TileDirectory, council *certificate.Council) (*certificate.Checkpoint, error) {
+	note, err := codec.ReadFile(d.GetPath("checkpoint"), codec.MaxInputSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(certificate.Checkpoint), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := verifyPastCheckpoint(council, string(note))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; if the directory holds this council's log, remove that file", d.GetPath("checkpoint"), err)
+	}
+	return checkpoint, nil
 }

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -53,9 +55,9 @@ func TestMirrorRepairsASegmentWhoseDigestWasReplaced(t *testing.T) {
 	directory, name := newMirror(t, log), log.store.ListSealed()[1].FileName()
 	path := filepath.Join(logstore.GetSegmentsPath(directory), name)
 	require.NoError(t, flipFileBit(path, len(require.Value(os.ReadFile(path)))/2))
-	stored := require.Value(loadManifest(directory, log.Council))
+	stored := require.Value(mirror.LoadManifest(directory, log.Council))
 	stored.Segments[name] = sha256.Sum256(require.Value(os.ReadFile(path)))
-	require.NoError(t, stored.save(directory, log.Council))
+	require.NoError(t, stored.Save(directory, log.Council))
 	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
 	_, err := replaySource(t, directory, log.Council)
 	require.NoError(t, err)
@@ -63,12 +65,12 @@ func TestMirrorRepairsASegmentWhoseDigestWasReplaced(t *testing.T) {
 
 func TestCopyWriterRefusesALongRunWithoutAQC(t *testing.T) {
 	log := newTestLog(t).growWith(1000, func(int, certificate.Timestamp) []byte { return make([]byte, 60_000) })
-	writer := require.Value(logstore.NewCopyWriter(t.TempDir(), testLayout, certificate.Header{}, log.Council.VerifyQC, func(logstore.SegmentFile) error { return nil }))
+	writer := require.Value(mirror.NewCopyWriter(t.TempDir(), testLayout, certificate.Header{}, log.Council.VerifyQC, func(segment.SegmentFile) error { return nil }))
 	defer writer.Close()
 	for data, err := range log.store.ReadFrames(t.Context(), 0, log.Tip.Height) {
-		frame := require.Value(logstore.ParseFrame(require.Value(data, err)))
+		frame := require.Value(segment.ParseFrame(require.Value(data, err)))
 		frame.Certified = nil
-		if err := writer.Add(require.Value(logstore.NewCopiedFrame(frame, frame.Encode(), nil))); errors.Is(err, logstore.ErrDamaged) {
+		if err := writer.Add(require.Value(segment.NewCopiedFrame(frame, frame.Encode(), nil))); errors.Is(err, segment.ErrDamaged) {
 			return
 		}
 	}
@@ -77,7 +79,7 @@ func TestCopyWriterRefusesALongRunWithoutAQC(t *testing.T) {
 
 func TestMergedFrameIsTheFaultOfItsSource(t *testing.T) {
 	log, merged := newTestLog(t).grow(500), newTestLog(t)
-	merged.store = require.Value(logstore.Open(memdisk.New(1), "/log", log.Council, log.Entries[:1], logstore.Options{Layout: logstore.Layout{FrameBits: 8, SegmentBits: 9}}))
+	merged.store = require.Value(logstore.Open(memdisk.New(1), "/log", log.Council, log.Entries[:1], logstore.Options{Layout: segment.Layout{FrameBits: 8, SegmentBits: 9}}))
 	_, err := serveForgedFrames(t, log, merged.grow(500)).readChunk(t.Context(), &log.Tip, 1, 20, readMode{keepsFrames: true})
 	if fault, _ := errors.AsType[*Fault](err); fault == nil || fault.Source != "member 0" {
 		t.Errorf("error %v, expected a fault of member 0", err)
@@ -92,7 +94,7 @@ func TestEmptyEntriesCountTowardsAChunksMemory(t *testing.T) {
 	read := &chunkRead{start: 1, end: 10}
 	var failures []error
 	for data, err := range log.store.ReadFrames(t.Context(), 1, 6) {
-		frame := require.Value(logstore.ParseFrame(require.Value(data, err)))
+		frame := require.Value(segment.ParseFrame(require.Value(data, err)))
 		frame.Certified = nil
 		failures = append(failures, read.addFrame(frame.Encode()))
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -40,7 +42,7 @@ func (l *decidedLog) requestAction(action string, resources ...string) *certific
 	return request
 }
 
-func listOperationRows(t *testing.T, log *decidedLog, filter Filter) (lines []string) {
+func listOperationRows(t *testing.T, log *decidedLog, filter logrecord.Filter) (lines []string) {
 	require.Value(newTestReader(t, log.testLog, Config{}).Report(t.Context(), filter, func(row *ReportRow) bool {
 		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(row.Kind, row.Action, row.Use, row.Operation.FormatState())), " "))
 		return true
@@ -64,15 +66,15 @@ func TestResourceFilterMatchesWhatDecidesTheResource(t *testing.T) {
 	reader := newTestReader(t, log.testLog, Config{})
 	for _, pattern := range []string{"rtu/north/0001", "rtu/n*/0001", "*/north/0001/port"} {
 		var found []string
-		for _, record := range searchRecords(t, reader, Filter{Resource: pattern}) {
+		for _, record := range searchRecords(t, reader, logrecord.Filter{Resource: pattern}) {
 			found = append(found, strings.TrimSpace(record.Request.Kind.String()+" "+record.Request.Action))
 		}
 		require.Equal(t, "the entries for "+pattern, strings.Join(found, ", "),
 			"governance, review, governance, action lease.acquire, action freeze.start, action freeze.end, action freeze.reviewed")
-		require.Equal(t, "the rows for "+pattern, strings.Join(listOperationRows(t, log, Filter{Resource: pattern}), ", "),
+		require.Equal(t, "the rows for "+pattern, strings.Join(listOperationRows(t, log, logrecord.Filter{Resource: pattern}), ", "),
 			"governance, action lease.acquire revoked lease active, action freeze.start applied freeze ended, action freeze.end applied, action freeze.reviewed applied freeze active")
 	}
-	require.Equal(t, "the match count of a sibling", len(searchRecords(t, reader, Filter{Resource: "rtux/north/0001"})), 0)
+	require.Equal(t, "the match count of a sibling", len(searchRecords(t, reader, logrecord.Filter{Resource: "rtux/north/0001"})), 0)
 }
 
 func TestReportShowsTheStateOfALeaseOrAFreeze(t *testing.T) {
@@ -82,7 +84,7 @@ func TestReportShowsTheStateOfALeaseOrAFreeze(t *testing.T) {
 		for i := range expected {
 			expected[i] = "action " + action + " " + expected[i]
 		}
-		if actual := listOperationRows(t, log, Filter{Action: action}); !slices.Equal(actual, expected) {
+		if actual := listOperationRows(t, log, logrecord.Filter{Action: action}); !slices.Equal(actual, expected) {
 			t.Errorf("got the rows %q, expected %q", actual, expected)
 		}
 	}
@@ -112,9 +114,9 @@ func TestFilteredRowShowsTheMatchingPart(t *testing.T) {
 			certificate.Change{Kind: certificate.ChangePutPrincipal, Name: fmt.Sprintf("person-%04d", i), Roles: []string{"engineer"}},
 			certificate.Change{Kind: certificate.ChangePutResource, Name: fmt.Sprintf("pump/%04d", i)})
 	}
-	record := Record{Entry: &certificate.Entry{Kind: certificate.EntryGenesis}, Changes: changes}
-	for name, filter := range map[string]Filter{"person-1999": {Principal: "person-1999"}, "pump/1999": {Resource: "pump/1999/valve"}} {
-		text, _, err := FormatCSV.encodeRecords([]Record{record}, &filter, len(csvColumns))
+	record := logrecord.Record{Entry: &certificate.Entry{Kind: certificate.EntryGenesis}, Changes: changes}
+	for name, filter := range map[string]logrecord.Filter{"person-1999": {Principal: "person-1999"}, "pump/1999": {Resource: "pump/1999/valve"}} {
+		text, _, err := export.FormatCSV.EncodeRecords([]logrecord.Record{record}, &filter, len(export.CSVColumns))
 		require.NoError(t, err)
 		if row := string(text); !strings.Contains(row, name) || strings.Contains(row, "person-0000") || !strings.Contains(row, "and 3999 more changes") {
 			t.Errorf("the row for %s is %.300q, expected only its change", name, row)
@@ -124,19 +126,19 @@ func TestFilteredRowShowsTheMatchingPart(t *testing.T) {
 	for pattern, expected := range map[string]string{
 		"": "3 resources, pump/1 to pump/3", "pump/2": "pump/2, 1 of 3 resources", "pump/[23]": "pump/2 to pump/3, 2 of 3 resources",
 	} {
-		require.Equal(t, "the resources for "+pattern, (&Filter{Resource: pattern}).FormatResources(fleet), expected)
+		require.Equal(t, "the resources for "+pattern, (&logrecord.Filter{Resource: pattern}).FormatResources(fleet), expected)
 	}
 }
 
 func TestFilterMatchesTheGenesis(t *testing.T) {
-	records := searchRecords(t, newTestReader(t, newOperationLog(t).testLog, Config{}), Filter{Principal: "bob", Range: Range{ToIndex: 1}})
+	records := searchRecords(t, newTestReader(t, newOperationLog(t).testLog, Config{}), logrecord.Filter{Principal: "bob", Range: logrecord.Range{ToIndex: 1}})
 	require.Equal(t, "the match count", len(records), 1)
 	require.Equal(t, "the kind", records[0].Kind, certificate.EntryGenesis)
 }
 
 func TestFilterMatchesRegistrationsAndInheritedRows(t *testing.T) {
 	hour := []time.Duration{time.Hour}
-	record := &Record{
+	record := &logrecord.Record{
 		Entry:   &certificate.Entry{Kind: certificate.EntryInheritance},
 		Changes: certificate.ChangeSet{{Kind: certificate.ChangePutResource, Name: "valve/north"}, {Kind: certificate.ChangePutPrincipal, Name: "ada"}},
 		Inheritance: &certificate.InheritancePart{Rows: []certificate.InheritedRow{
@@ -148,14 +150,14 @@ func TestFilterMatchesRegistrationsAndInheritedRows(t *testing.T) {
 			{Kind: certificate.InheritedMemberKey, Key: "key"},
 		}},
 	}
-	for filter, expected := range map[Filter]string{
+	for filter, expected := range map[logrecord.Filter]string{
 		{Resource: "valve/north/1"}: "valve/north", {Principal: "ada"}: "ada",
 		{Resource: "pump"}: "inherited lease pump/1 of bob for 1h0m0s", {Principal: "bob"}: "lease pump/1",
 		{Resource: "rtu/*/1"}: "freeze rtu/south", {Resource: "gate/7"}: "quota daily:gate/7", {Principal: "eve"}: "quota ops:personal:eve",
 		{Resource: "pump/2"}: "", {Resource: "key"}: "", {Principal: "valve/north"}: "", {Principal: "ann", Resource: "pump"}: "",
 		{Resource: "pump", Action: "pump.start"}: "", {Resource: "pump", Outcome: certificate.OutcomeDenied}: "", {BreakGlass: true}: "",
 	} {
-		require.Equal(t, fmt.Sprintf("whether %+v matches", filter), filter.matches(record), expected != "")
+		require.Equal(t, fmt.Sprintf("whether %+v matches", filter), filter.Matches(record), expected != "")
 		if text := filter.FormatInitialState(record, 200); expected != "" && (!strings.Contains(text, expected) || strings.Contains(text, "|")) {
 			t.Errorf("%+v shows %q, expected only %q", filter, text, expected)
 		}

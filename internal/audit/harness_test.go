@@ -16,6 +16,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/api/logserver"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -23,7 +24,7 @@ import (
 
 const testMemberCount = 4
 
-var testLayout = logstore.Layout{FrameBits: 6, SegmentBits: 9}
+var testLayout = segment.Layout{FrameBits: 6, SegmentBits: 9}
 
 // newTestEntry returns an entry whose principal, resource and outcome depend on index.
 func newTestEntry(index int, blockTime certificate.Timestamp) []byte {
@@ -196,7 +197,7 @@ func newSmallReader(config Config) *Reader {
 // routeByPath serves pattern with special, and other paths with fallback.
 func routeByPath(pattern string, special, fallback http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(logstore.RoutePrefix+pattern, special)
+	mux.Handle(segment.RoutePrefix+pattern, special)
 	mux.Handle("/", fallback)
 	return mux
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // readSize selects the delay after which a read is also sent to the next member.
@@ -65,7 +65,7 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 			if failures = append(failures, labelError(name, attempt.err)); ctx.Err() != nil {
 				return result, failures
 			}
-			if !errors.Is(attempt.err, logstore.ErrUnavailable) {
+			if !errors.Is(attempt.err, segment.ErrUnavailable) {
 				r.countFailure(name)
 			}
 		}

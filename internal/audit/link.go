@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
@@ -41,20 +42,22 @@ type linker struct {
 	uploads          *lru.Cache[certificate.Hash, []byte]
 	// needsBreakGlass makes it look up the approval of each fleet use, which does not repeat that flag.
 	needsBreakGlass bool
+	// unreadableEnd is the latest end of an old window that linkTargets has failed to read, or zero.
+	unreadableEnd time.Time
 }
 
 // newLinker returns a linker of the records that filter will test.
-func (r *Reader) newLinker(filter *Filter) *linker {
+func (r *Reader) newLinker(filter *logrecord.Filter) *linker {
 	subjects, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedSubjectCount) // the sizes are positive
 	fleets, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedFleetCount)
 	uploads, _ := lru.New[certificate.Hash, []byte](cachedUploadCount)
-	return &linker{r, subjects, fleets, uploads, filter.BreakGlass}
+	return &linker{reader: r, subjects: subjects, fleets: fleets, uploads: uploads, needsBreakGlass: filter.BreakGlass}
 }
 
 // scanRecords is scanBlocks for the linked records of the selected entries. It
 // parses and handles chunks in parallel, and links them in log order.
 func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start, end position, mode readMode,
-	handle func(records []Record, next *chunk) (finish func() error),
+	handle func(records []logrecord.Record, next *chunk) (finish func() error),
 ) error {
 	// The channel of a height is closed once every block below it is linked.
 	var turns sync.Map
@@ -69,8 +72,8 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 		if mode.leavesActions {
 			unparsed = make([]indexedEntry, 0, len(next.entries))
 			next.entries = slices.DeleteFunc(next.entries, func(entry indexedEntry) bool {
-				summary, _ := certificate.PeekEntry(entry.data)      // parseRecords reports a malformed entry
-				if !isSettledAction(&summary) || summary.IsFleet() { // a later entry may cite a fleet
+				summary, _ := certificate.PeekEntry(entry.data)                // parseRecords reports a malformed entry
+				if !logrecord.IsSettledAction(&summary) || summary.IsFleet() { // a later entry may cite a fleet
 					return false
 				}
 				unparsed = append(unparsed, entry)
@@ -96,20 +99,15 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 	})
 }
 
-// isSettledAction reports whether an entry decides an action at once, and so needs no link.
-func isSettledAction(summary *certificate.EntrySummary) bool {
-	return summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction && summary.Outcome != certificate.OutcomePending
-}
-
-func parseRecords(entries []indexedEntry) (records []Record, err error) {
-	records = make([]Record, len(entries))
+func parseRecords(entries []indexedEntry) (records []logrecord.Record, err error) {
+	records = make([]logrecord.Record, len(entries))
 	for i := 0; i < len(entries) && err == nil; i++ {
-		records[i], err = ParseRecord(entries[i].index, entries[i].data)
+		records[i], err = logrecord.ParseRecord(entries[i].index, entries[i].data)
 	}
 	return records, err
 }
 
-func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, records []Record) error {
+func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, records []logrecord.Record) error {
 	var genesis []byte
 	for i := range records {
 		if record := &records[i]; record.Kind == certificate.EntryGenesis {
@@ -121,11 +119,11 @@ func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, recor
 	if genesis != nil {
 		records[0].Changes, _ = certificate.ParseChangeSet(genesis) // a full replay reports a malformed genesis
 	}
-	linkInheritance(records)
+	logrecord.LinkInheritance(records)
 	return l.linkTargets(ctx, tip, records)
 }
 
-func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record *Record) (err error) {
+func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record *logrecord.Record) (err error) {
 	request, decision := record.Request, &record.Decision
 	switch {
 	case request == nil:
@@ -135,7 +133,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 	case describe.NeedsLookup(request) || request.IsFleetUse() && (l.needsBreakGlass || decision.Outcome == certificate.OutcomeDenied):
 		var target *describe.Subject
 		target, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
-		record.setTarget(target)
+		record.SetTarget(target)
 	case len(request.Parts) > 0 && record.Kind == certificate.EntryDecision:
 		var subject *describe.Subject
 		if subject, err = l.findSubject(ctx, tip, request.Key(), decision.RelatedIndex); subject != nil {
@@ -166,7 +164,7 @@ func (l *linker) findSubject(ctx context.Context, tip *certificate.Header, key c
 	if err != nil {
 		return nil, err
 	}
-	related, err := ParseRecord(relatedIndex, data)
+	related, err := logrecord.ParseRecord(relatedIndex, data)
 	if err != nil || related.Request == nil {
 		return nil, err
 	}
@@ -188,7 +186,7 @@ func (l *linker) getCachedSubject(key certificate.RequestKey) *describe.Subject 
 // assembleChanges returns the changes in the uploads of a governance request. It searches
 // the log for them only if the council found them, so that a governance request with
 // invented parts costs nothing.
-func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, record *Record) (certificate.ChangeSet, error) {
+func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, record *logrecord.Record) (certificate.ChangeSet, error) {
 	if slices.Contains(unreadReasons, record.Decision.Reason) {
 		return nil, nil
 	}
@@ -201,7 +199,7 @@ func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, r
 	}
 	for _, age := range []time.Duration{10 * time.Second, uploadLifetime} {
 		if isPartMissing() {
-			if err := l.collectUploads(ctx, tip, Range{Since: record.BlockTime.Add(-age), ToIndex: record.Index}, parts); err != nil {
+			if err := l.collectUploads(ctx, tip, logrecord.Range{Since: record.BlockTime.Add(-age), ToIndex: record.Index}, parts); err != nil {
 				return nil, err
 			}
 		}
@@ -218,10 +216,10 @@ func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, r
 }
 
 // collectUploads sets the values of those keys of parts that were uploaded in a range.
-func (l *linker) collectUploads(ctx context.Context, tip *certificate.Header, selection Range, parts map[certificate.Hash][]byte) error {
+func (l *linker) collectUploads(ctx context.Context, tip *certificate.Header, selection logrecord.Range, parts map[certificate.Hash][]byte) error {
 	return l.reader.visitRecords(ctx, tip, selection, func(summary *certificate.EntrySummary) bool {
 		return summary.RequestKind == certificate.RequestUpload && summary.Outcome == certificate.OutcomeAccepted
-	}, func(upload *Record) error {
+	}, func(upload *logrecord.Record) error {
 		hash := certificate.HashPart(upload.Request.Payload)
 		if _, isNeeded := parts[hash]; isNeeded {
 			parts[hash] = upload.Request.Payload

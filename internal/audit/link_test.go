@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -12,6 +14,10 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -74,15 +80,15 @@ func newReviewedLog(t *testing.T) *decidedLog {
 	return log
 }
 
-func searchRecords(t *testing.T, reader *Reader, filter Filter) (records []Record) {
+func searchRecords(t *testing.T, reader *Reader, filter logrecord.Filter) (records []logrecord.Record) {
 	t.Helper()
-	require.Value(reader.Search(t.Context(), filter, func(record Record) bool { records = append(records, record); return true }))
+	require.Value(reader.Search(t.Context(), filter, func(record logrecord.Record) bool { records = append(records, record); return true }))
 	return records
 }
 
 func TestSearchFindsReviewsUsesAndChangesFromAnyStart(t *testing.T) {
 	reader := newTestReader(t, newReviewedLog(t).testLog, Config{})
-	for filter, expected := range map[Filter]string{
+	for filter, expected := range map[logrecord.Filter]string{
 		{Resource: "rtu/0"}:                         "action review:approve action redeem",
 		{Resource: "rtu/[1]", Action: "firmware.*"}: "action review:approve action revoke",
 		{Resource: "*/2"}:                           "action review:deny action",
@@ -107,17 +113,43 @@ func TestSearchFindsReviewsUsesAndChangesFromAnyStart(t *testing.T) {
 	}
 }
 
+func TestRefusedReviewOfAnOldIDNeedsNoOldSegment(t *testing.T) {
+	log := newDecidedLog(t)
+	log.openGates(20, certificate.OutcomeApproved)
+	old := &certificate.Request{Kind: certificate.RequestAction, Action: "floodgate.open", Resource: "floodgate/old"}
+	log.decideRequests("ada", old)
+	log.openGates(100, certificate.OutcomeApproved)
+	const pause = certificate.MaxReviewPeriod + time.Hour
+	layer, entries := log.machine.Build(nil, state.BlockContext{Epoch: log.Tip.ChildEpoch(), Time: log.Tip.Time.Add(pause), FirstIndex: log.Tip.LogSize}, nil)
+	log.machine.Commit(layer)
+	log.commit(log.Append(pause, entries...))
+	log.openGates(60, certificate.OutcomeApproved)
+	filter := logrecord.Filter{Range: logrecord.Range{FromIndex: log.Tip.LogSize}, Resource: "floodgate/old"}
+	log.requireDecision(certificate.OutcomeDenied, "bob", newReview(old, true))
+
+	directory := newMirror(t, log.testLog)
+	segmentsPath := logstore.GetSegmentsPath(directory)
+	for _, sealed := range require.Value(logstore.ListSegmentFiles(segmentsPath))[:4] {
+		require.NoError(t, os.Remove(filepath.Join(segmentsPath, sealed.FileName())))
+	}
+	var warnings warningList
+	records := searchRecords(t, require.Value(newSourceReader(t, directory, log.Council, warnings.add)), filter)
+	if len(records) != 1 || records[0].Subject != nil || !strings.Contains(warnings.text, "shown without their targets") {
+		t.Errorf("got %d records and the warnings %q, expected the review without its target, and a warning", len(records), warnings.text)
+	}
+}
+
 func TestExportShowsVerdictsAndChanges(t *testing.T) {
 	reader := newTestReader(t, newReviewedLog(t).testLog, Config{})
-	export := func(format Format, filter Filter) *bytes.Buffer {
+	output := func(format export.Format, filter logrecord.Filter) *bytes.Buffer {
 		var output bytes.Buffer
 		require.Value(reader.Export(t.Context(), ExportOptions{Format: format, Filter: filter, Output: &output}))
 		return &output
 	}
 	var reviews []string
-	for _, row := range require.Value(csv.NewReader(export(FormatCSV, Filter{Resource: "rtu"})).ReadAll()) {
-		if row[firstColumnCount] != "" {
-			reviews = append(reviews, strings.Join(row[firstColumnCount:secondColumnCount], " "))
+	for _, row := range require.Value(csv.NewReader(output(export.FormatCSV, logrecord.Filter{Resource: "rtu"})).ReadAll()) {
+		if row[export.FirstColumnCount] != "" {
+			reviews = append(reviews, strings.Join(row[export.FirstColumnCount:export.SecondColumnCount], " "))
 		}
 	}
 	expected := []string{"verdict target_action target_resource changes", "approve firmware.push rtu/0 ", "approve firmware.push rtu/1 ", "deny firmware.push rtu/2 "}
@@ -125,17 +157,17 @@ func TestExportShowsVerdictsAndChanges(t *testing.T) {
 		t.Errorf("the reviews are %q, expected %q", reviews, expected)
 	}
 	for _, test := range []struct {
-		format   Format
-		filter   Filter
+		format   export.Format
+		filter   logrecord.Filter
 		expected string
 	}{
-		{FormatCSV, Filter{Principal: "ada"}, `breaker/central/000000.* and \d+ more changes`},
-		{FormatCSV, Filter{Principal: "eve"}, `eve[^|]* \| and 1500 more changes`},
-		{FormatJSONLines, Filter{Principal: "eve"}, `"name":"breaker/central/001499"`},
-		{FormatJSONLines, Filter{Resource: "rtu/2"}, `"verdict":"deny"`},
-		{FormatJSONLines, Filter{Range: Range{ToIndex: 1}}, `"changes":.*"name":"bob"`},
+		{export.FormatCSV, logrecord.Filter{Principal: "ada"}, `breaker/central/000000.* and \d+ more changes`},
+		{export.FormatCSV, logrecord.Filter{Principal: "eve"}, `eve[^|]* \| and 1500 more changes`},
+		{export.FormatJSONLines, logrecord.Filter{Principal: "eve"}, `"name":"breaker/central/001499"`},
+		{export.FormatJSONLines, logrecord.Filter{Resource: "rtu/2"}, `"verdict":"deny"`},
+		{export.FormatJSONLines, logrecord.Filter{Range: logrecord.Range{ToIndex: 1}}, `"changes":.*"name":"bob"`},
 	} {
-		if text := export(test.format, test.filter).String(); !regexp.MustCompile(test.expected).MatchString(text) {
+		if text := output(test.format, test.filter).String(); !regexp.MustCompile(test.expected).MatchString(text) {
 			t.Errorf("the %s export of %+v does not match %s", test.format, test.filter, test.expected)
 		}
 	}
@@ -172,7 +204,7 @@ func TestBreakGlassFilterMatchesTheUsesOfItsApprovals(t *testing.T) {
 	reader := newTestReader(t, log.testLog, Config{})
 	for i, fromIndex := range expected {
 		var actual []uint64
-		for _, record := range searchRecords(t, reader, Filter{Range: Range{FromIndex: fromIndex}, BreakGlass: true}) {
+		for _, record := range searchRecords(t, reader, logrecord.Filter{Range: logrecord.Range{FromIndex: fromIndex}, BreakGlass: true}) {
 			actual = append(actual, record.Index)
 		}
 		if !slices.Equal(actual, expected[i:]) {
@@ -195,7 +227,7 @@ func TestRefusedFleetUseIsDescribedByItsApproval(t *testing.T) {
 	}
 	log.requireDecision(certificate.OutcomeDenied, "bob", &certificate.Request{Kind: certificate.RequestRedeem, Target: fleet.AsTarget(), Action: "rtu.read", Resource: "rtu/1"})
 	reader := newTestReader(t, log.testLog, Config{})
-	for filter, expectedCount := range map[Filter]int{{Action: "rtu.read", Resource: "rtu/1"}: 5, {Action: "rtu.read", Resource: "rtu/2"}: 4, {Resource: "valve/9"}: 2} {
+	for filter, expectedCount := range map[logrecord.Filter]int{{Action: "rtu.read", Resource: "rtu/1"}: 5, {Action: "rtu.read", Resource: "rtu/2"}: 4, {Resource: "valve/9"}: 2} {
 		filter.Outcome = certificate.OutcomeDenied
 		for _, filter.FromIndex = range []uint64{0, firstIndex} {
 			records := searchRecords(t, reader, filter)

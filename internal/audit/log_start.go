@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -185,8 +186,8 @@ func (r *Reader) readExpiryTime(snapshot *verifiedSnapshot) (certificate.Timesta
 }
 
 // warnIfDeleted says once that selection reaches before start.
-func (r *Reader) warnIfDeleted(start logStart, selection Range) {
-	if start.Height == 0 || !selection.isStartedBy(start.LogSize, start.firstTime) {
+func (r *Reader) warnIfDeleted(start logStart, selection logrecord.Range) {
+	if start.Height == 0 || !selection.IsStartedBy(start.LogSize, start.firstTime) {
 		return
 	}
 	r.starts.warning.Do(func() {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -43,7 +43,7 @@ var (
 func (r *Reader) recordLogTime(id certificate.MemberID, text string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if text == logstore.UnknownLogTime {
+	if text == segment.UnknownLogTime {
 		r.isAgeUnmeasured[id] = true
 	}
 	if logTime, err := time.Parse(time.RFC3339, text); err == nil {
@@ -129,7 +129,7 @@ func (v *sourceVersion) measureAge(blockTime, seenAt time.Time, maxLogLead time.
 		}
 		return age, errUndatedSource
 	}
-	return max(age, seenAt.Sub(committedAt.Add(blockTime.Sub(v.manifest.tail.Last.Time.Time())))), nil
+	return max(age, seenAt.Sub(committedAt.Add(blockTime.Sub(v.manifest.LastFrame.Last.Time.Time())))), nil
 }
 
 // measureLead waits for a block after the current tip.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -23,7 +25,7 @@ func setClockBehind(reader *Reader, log *testLog) (elapsed *atomic.Int64) {
 
 func checkStaleness(t *testing.T, reader *Reader, expected bool) {
 	t.Helper()
-	require.Equal(t, "IsStale", require.Value(reader.Search(t.Context(), Filter{}, func(Record) bool { return true })).IsStale, expected)
+	require.Equal(t, "IsStale", require.Value(reader.Search(t.Context(), logrecord.Filter{}, func(logrecord.Record) bool { return true })).IsStale, expected)
 }
 
 func TestHaltedLogThatIsAheadIsStale(t *testing.T) {
@@ -93,9 +95,9 @@ func TestMirrorThatIsAheadAgesFromItsLastNewBlock(t *testing.T) {
 
 func TestMirrorOfVersion1HasAnUnknownAge(t *testing.T) {
 	directory, log := newAheadMirror(t)
-	stored := require.Value(loadManifest(directory, log.Council))
+	stored := require.Value(mirror.LoadManifest(directory, log.Council))
 	stored.TailCommittedAt = time.Time{}
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), stored.encode(1), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, mirror.ManifestName), stored.Encode(1), 0o600))
 	modifiedAt := log.Tip.Time.Time().Add(-time.Hour)
 	require.NoError(t, os.Chtimes(directory, modifiedAt, modifiedAt))
 	reader := require.Value(newSourceReader(t, directory, log.Council, nil))

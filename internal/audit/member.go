@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -69,7 +70,7 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+logstore.RoutePrefix+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+segment.RoutePrefix+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -78,9 +79,9 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		m.onLogTime(m.id, response.Header.Get(logstore.LogTimeHeader))
+		m.onLogTime(m.id, response.Header.Get(segment.LogTimeHeader))
 		if path == "tip" {
-			height, _ := strconv.ParseUint(response.Header.Get(logstore.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
+			height, _ := strconv.ParseUint(response.Header.Get(segment.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
 			m.startHeight.Store(height)
 		}
 		return response.Body, nil
@@ -91,10 +92,10 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return nil, fmt.Errorf("%w: %q", ErrPermission, message)
 	case http.StatusNotFound:
-		if response.Header.Get(logstore.LogStartHeader) != "" {
+		if response.Header.Get(segment.LogStartHeader) != "" {
 			return nil, fmt.Errorf("GET %s: %w", path, logstore.ErrDeleted)
 		}
-		return nil, fmt.Errorf("GET %s: %w", path, logstore.ErrUnavailable)
+		return nil, fmt.Errorf("GET %s: %w", path, segment.ErrUnavailable)
 	}
 	return nil, fmt.Errorf("GET %s: status %d: %q", path, response.StatusCode, message)
 }
@@ -131,7 +132,7 @@ func (m memberSource) fetchNote(ctx context.Context) ([]byte, error) {
 }
 
 func (m memberSource) fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
-	return m.fetch(ctx, logstore.FormatTilePath(tile), tile.W*tlog.HashSize)
+	return m.fetch(ctx, segment.FormatTilePath(tile), tile.W*tlog.HashSize)
 }
 
 // ReadFrames implements FrameSource.
@@ -147,7 +148,7 @@ func (m memberSource) ReadFrames(ctx context.Context, firstHeight, lastHeight ui
 		}
 		defer body.Close()
 		for {
-			frame, err := logstore.ReadFrame(io.TeeReader(body, m))
+			frame, err := segment.ReadFrame(io.TeeReader(body, m))
 			if errors.Is(err, io.EOF) || !yield(frame, err) || err != nil {
 				return
 			}

@@ -13,8 +13,11 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // Mirror keeps a verified copy of the log in a directory: sealed segments and an
@@ -24,7 +27,7 @@ type Mirror struct {
 	reader    *Reader
 	directory string
 	lock      *fileLock
-	manifest  *manifest
+	manifest  *mirror.Manifest
 	// attemptedInterval is the last snapshot interval for which updateSnapshots has run.
 	attemptedInterval uint64
 	schedule          recheckSchedule
@@ -36,7 +39,7 @@ type Mirror struct {
 	// unindexable has the first heights of the segments that refer to a deleted entry.
 	unindexable map[uint64]bool
 	// writer continues the active segment. It is nil until the files have been checked.
-	writer *logstore.CopyWriter
+	writer *mirror.CopyWriter
 	// damagedPaths has the segments that failed the last check.
 	damagedPaths []string
 	// salvaged is nil unless a pass is being repeated.
@@ -55,7 +58,7 @@ type MirrorResult struct {
 
 // OpenMirror creates and locks the directory at path. The caller must close the result.
 func (r *Reader) OpenMirror(path string) (*Mirror, error) {
-	if err := createDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
+	if err := export.CreateDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
 		return nil, err
 	}
 	names, err := disk.OS{}.List(path)
@@ -63,9 +66,9 @@ func (r *Reader) OpenMirror(path string) (*Mirror, error) {
 		return nil, err
 	}
 	isOwn := func(name string) bool {
-		return strings.HasPrefix(name, ".") || strings.HasPrefix(name, manifestName) || name == "lost+found"
+		return strings.HasPrefix(name, ".") || strings.HasPrefix(name, mirror.ManifestName) || name == "lost+found"
 	}
-	if isMemberLog(path) || !isMirror(path) && len(slices.DeleteFunc(names, isOwn)) > 0 {
+	if isMemberLog(path) || !mirror.IsMirror(path) && len(slices.DeleteFunc(names, isOwn)) > 0 {
 		return nil, fmt.Errorf("%s is neither empty nor a mirror", path)
 	}
 	lock, err := lockFile(filepath.Join(path, lockExtension))
@@ -155,8 +158,8 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 		}
 		gapErr = cmp.Or(gapErr, err)
 	}
-	coverage := r.checkCoverage(ctx, &tip.Header, Range{})
-	m.manifest.dateTail(&tip.Header, coverage.committedAt)
+	coverage := r.checkCoverage(ctx, &tip.Header, logrecord.Range{})
+	m.manifest.DateTail(&tip.Header, coverage.committedAt)
 	m.manifest.Tail, err = m.writer.Sync()
 	if err != nil {
 		return nil, err
@@ -170,7 +173,7 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if gapErr != nil { // a damaged suffix may have frames of the gap
 		return nil, fmt.Errorf("the mirror now ends before index %d, but a damaged segment is not repaired: %w", tip.Header.LogSize, gapErr)
 	}
-	keptPaths, err := logstore.RemoveDamagedSuffixes(m.directory, tip.Header.Height)
+	keptPaths, err := mirror.RemoveDamagedSuffixes(m.directory, tip.Header.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -191,7 +194,7 @@ func (m *Mirror) hasLaterCheckpoint(other *certificate.Checkpoint) bool {
 
 // copyAfterGap continues from the manifest's tail if copyErr means that an earlier frame is unreadable. Otherwise it returns copyErr.
 func (m *Mirror) copyAfterGap(ctx context.Context, tip *certificate.CertifiedHeader, copyErr error, onProgress ProgressFunc) error {
-	tail, written := m.manifest.tail, m.writer.LastWritten()
+	tail, written := m.manifest.LastFrame, m.writer.LastWritten()
 	if !isUnreadable(copyErr) || errors.Is(copyErr, errRetiredForgery) || tail == nil ||
 		getPositionAfterCopy(&written).Height >= tail.FirstHeight() || tip.Header == tail.Last {
 		return copyErr
@@ -210,16 +213,16 @@ func getPositionAfterCopy(header *certificate.Header) position {
 	return getPositionAfter(header)
 }
 
-// loadManifest starts with an empty manifest if the stored one is missing or damaged. A failed read may be transient, so it is an error.
+// LoadManifest starts with an empty manifest if the stored one is missing or damaged. A failed read may be transient, so it is an error.
 func (m *Mirror) loadManifest() (err error) {
-	m.manifest, err = loadManifest(m.directory, m.reader.config.Council())
-	if _, isErrno := errors.AsType[syscall.Errno](err); errors.Is(err, errForeignMirror) || isErrno && !errors.Is(err, fs.ErrNotExist) {
+	m.manifest, err = mirror.LoadManifest(m.directory, m.reader.config.Council())
+	if _, isErrno := errors.AsType[syscall.Errno](err); errors.Is(err, mirror.ErrForeignMirror) || isErrno && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err != nil {
-		m.manifest = new(manifest)
-		if isMirror(m.directory) {
-			m.reader.config.OnWarning(fmt.Errorf("%s: %w; writing it again", filepath.Join(m.directory, manifestName), err))
+		m.manifest = new(mirror.Manifest)
+		if mirror.IsMirror(m.directory) {
+			m.reader.config.OnWarning(fmt.Errorf("%s: %w; writing it again", filepath.Join(m.directory, mirror.ManifestName), err))
 		}
 		m.closeWriter()
 	}
@@ -236,13 +239,13 @@ func (m *Mirror) saveManifest() error {
 	if err := m.spillDigests(); err != nil {
 		return err
 	}
-	return m.manifest.save(m.directory, m.reader.config.Council())
+	return m.manifest.Save(m.directory, m.reader.config.Council())
 }
 
 // fetchEnd returns a nil checkpoint if no source has one.
 func (m *Mirror) fetchEnd(ctx context.Context) (*certificate.Checkpoint, *certificate.CertifiedHeader, error) {
 	r := m.reader
-	tip, err := r.fetchCertifiedTip(ctx, Range{})
+	tip, err := r.fetchCertifiedTip(ctx, logrecord.Range{})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -256,14 +259,14 @@ func (m *Mirror) fetchEnd(ctx context.Context) (*certificate.Checkpoint, *certif
 
 // checkExtension checks that tip's log holds the mirror's, before any file changes.
 func (m *Mirror) checkExtension(ctx context.Context, tip *certificate.Header) error {
-	if m.manifest.tail == nil {
+	if m.manifest.LastFrame == nil {
 		return m.checkOrigin()
 	}
-	last := &m.manifest.tail.Last
+	last := &m.manifest.LastFrame.Last
 	if tip.Height < last.Height {
 		return fmt.Errorf("%w: the source ends at %s, before the mirror does", ErrNoSource, tip.Time.Time().Format(time.RFC3339))
 	}
-	if err := m.reader.checkNotDeleted(ctx, tip, m.manifest.tail.FirstIndex()); err != nil {
+	if err := m.reader.checkNotDeleted(ctx, tip, m.manifest.LastFrame.FirstIndex()); err != nil {
 		return err
 	}
 	found, err := m.reader.readChunk(ctx, tip, last.Height, last.Height+1, discardBlocks)
@@ -277,7 +280,7 @@ func (m *Mirror) checkExtension(ctx context.Context, tip *certificate.Header) er
 var errWrongBoundary = errors.New("wrong frame boundaries")
 
 // copyBlocks gives writer the frames between two positions. The last of the log ends at tip.
-func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeader, writer *logstore.CopyWriter, start, end position, onProgress ProgressFunc) (err error) {
+func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeader, writer *mirror.CopyWriter, start, end position, onProgress ProgressFunc) (err error) {
 	mode, addBlocks := readMode{keepsFrames: true, salvaged: m.salvaged}, func([]*certificate.Block) {}
 	if start.Height == 0 && m.manifest.SnapshotLogSize == 0 {
 		var finish func() error
@@ -297,7 +300,7 @@ func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeade
 				if err == nil {
 					err = writer.Add(frame)
 				}
-				if errors.Is(err, logstore.ErrDamaged) {
+				if errors.Is(err, segment.ErrDamaged) {
 					m.reader.countFailure(next.source)
 					return fmt.Errorf("%s served %w: %w", next.source, errWrongBoundary, err)
 				}
@@ -311,7 +314,7 @@ func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeade
 	})
 }
 
-func (m *Mirror) recordSegment(segment logstore.SegmentFile) error {
+func (m *Mirror) recordSegment(segment segment.SegmentFile) error {
 	m.manifest.Segments[segment.FileName()] = segment.Digest
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -14,7 +15,7 @@ func TestMirrorKeepsItsLatestCheckpoint(t *testing.T) {
 	directory := newMirror(t, log)
 	updateCheckpoint := func() string {
 		require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
-		return require.Value(loadManifest(directory, log.Council)).Checkpoint
+		return require.Value(mirror.LoadManifest(directory, log.Council)).Checkpoint
 	}
 	expected := updateCheckpoint()
 	for name, note := range map[string][]byte{"smaller": smaller, "earlier": earlier} {

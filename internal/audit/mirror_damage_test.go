@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -54,8 +55,8 @@ func TestReplayCursorPassesNoDamagedFile(t *testing.T) {
 	directory := newMirror(t, log)
 	original := readFiles(t, directory)
 	names := []string{listLogFiles(log)[1]}
-	for index := range require.Value(loadManifest(directory, log.Council)).Snapshots {
-		names = append(names, getSnapshotPath("", index))
+	for index := range require.Value(mirror.LoadManifest(directory, log.Council)).Snapshots {
+		names = append(names, mirror.GetSnapshotPath("", index))
 	}
 	for _, name := range names {
 		for _, isFull := range []bool{false, true} {
@@ -128,8 +129,8 @@ func TestFailedRepairOfActiveFileKeepsItsIntactFrames(t *testing.T) {
 func TestUnreadableManifestIsNotReplaced(t *testing.T) {
 	log := newTestLog(t).grow(100)
 	directory := newMirror(t, log)
-	path := filepath.Join(directory, manifestName)
-	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(manifestName, path)))
+	path := filepath.Join(directory, mirror.ManifestName)
+	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(mirror.ManifestName, path)))
 	if _, err := updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil); !errors.Is(err, syscall.ELOOP) {
 		t.Errorf("error %v, expected that of the read", err)
 	}
@@ -143,7 +144,7 @@ func TestOlderSourceDeletesNoPreservedFrames(t *testing.T) {
 	older := newMirror(t, newTestLog(t).grow(int(sealed[len(sealed)-1].End.LogSize)+20))
 	directory := newMirror(t, log)
 	active := readLogFiles(t, directory)["active"]
-	require.NoError(t, errors.Join(flipFileBit(logstore.GetActivePath(directory), 100), flipFileBit(filepath.Join(directory, manifestName), 100)))
+	require.NoError(t, errors.Join(flipFileBit(logstore.GetActivePath(directory), 100), flipFileBit(filepath.Join(directory, mirror.ManifestName), 100)))
 	require.Value(updateMirror(t.Context(), require.Value(newSourceReader(t, older, log.Council, nil)), directory, nil))
 	hasIntactFrames := func(data string) bool { return strings.HasSuffix(data, active[101:]) }
 	if !slices.ContainsFunc(slices.Collect(maps.Values(readFiles(t, directory))), hasIntactFrames) {

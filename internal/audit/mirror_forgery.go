@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -24,10 +25,10 @@ type storedFile struct {
 
 // discardUnconfirmed removes what an update has written after the manifest's tail.
 func (m *Mirror) discardUnconfirmed() error {
-	if m.manifest.tail == nil {
+	if m.manifest.LastFrame == nil {
 		return nil
 	}
-	return logstore.TruncateCopy(m.directory, m.manifest.tail.FirstHeight())
+	return mirror.TruncateCopy(m.directory, m.manifest.LastFrame.FirstHeight())
 }
 
 // discardForgedFiles removes each file that ends with a forged header, once a source has served the authentic blocks of its heights.
@@ -44,7 +45,7 @@ func (m *Mirror) discardForgedFiles(ctx context.Context) error {
 		return err
 	}
 	chain := m.reader.newAuthenticChain(tip)
-	if tail := m.manifest.tail; tail != nil {
+	if tail := m.manifest.LastFrame; tail != nil {
 		chain.positions = append(chain.positions, getPositionAfterCopy(&tail.Parent))
 	}
 	for _, file := range slices.Backward(files) {
@@ -84,7 +85,7 @@ func (m *Mirror) listStoredFiles(ctx context.Context) (files []storedFile, err e
 			files = append(files, storedFile{path, getPositionAfterCopy(&segment.Parent), getPositionAfter(&segment.Last)})
 		}
 	}
-	parent, last, err := logstore.ReadActiveBounds(m.directory, m.reader.layout, m.verifyQC)
+	parent, last, err := mirror.ReadActiveBounds(m.directory, m.reader.layout, m.verifyQC)
 	if last != (certificate.Header{}) {
 		files = append(files, storedFile{logstore.GetActivePath(m.directory), getPositionAfterCopy(&parent), getPositionAfter(&last)})
 	}

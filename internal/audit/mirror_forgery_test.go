@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -31,7 +32,7 @@ func listLogFiles(log *testLog) (paths []string) {
 
 func readLogFiles(t *testing.T, directory string) map[string]string {
 	files := readFiles(t, directory)
-	delete(files, manifestName)
+	delete(files, mirror.ManifestName)
 	return files
 }
 
@@ -81,7 +82,7 @@ func TestForgeryDeletesNoVerifiedSegmentOfAMirrorWithoutManifest(t *testing.T) {
 	directory := newMirror(t, log)
 	verifiedPaths := listLogFiles(log)[:2]
 	log.grow(2500).rotateKeys()
-	require.NoError(t, os.Remove(filepath.Join(directory, manifestName)))
+	require.NoError(t, os.Remove(filepath.Join(directory, mirror.ManifestName)))
 	if _, err := updateMirror(t.Context(), serveForgedFrames(t, log, forgeHeaders(t, log, 100, 2400)), directory, nil); err == nil {
 		t.Fatal("the forged frames were accepted")
 	}
@@ -98,9 +99,9 @@ func TestMirrorWithoutManifestIsNotRepairedFromAnotherLog(t *testing.T) {
 		"an unknown membership":         {newTestLog(t).grow(100).rotateKeys().grow(400), newTestLog(t).grow(100).grow(500)},
 	} {
 		directory := newMirror(t, test.mirrored)
-		require.NoError(t, flipFileBit(filepath.Join(directory, manifestName), 1000))
+		require.NoError(t, flipFileBit(filepath.Join(directory, mirror.ManifestName), 1000))
 		expected := readFiles(t, directory)
-		if _, err := updateMirror(t.Context(), newTestReader(t, test.served, Config{}), directory, nil); !errors.Is(err, errForeignMirror) || !maps.Equal(readFiles(t, directory), expected) {
+		if _, err := updateMirror(t.Context(), newTestReader(t, test.served, Config{}), directory, nil); !errors.Is(err, mirror.ErrForeignMirror) || !maps.Equal(readFiles(t, directory), expected) {
 			t.Errorf("%s: error %v, expected errForeignMirror and unchanged files", name, err)
 		}
 	}

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 func (m *Mirror) warnOfDamage(index uint64, cause error) {
@@ -56,11 +58,11 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap
 	if last, err = m.fillGapBeforeActive(ctx, tip, &last); onGap(err) != nil {
 		return err
 	}
-	m.writer, err = logstore.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment)
+	m.writer, err = mirror.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment)
 	if err != nil {
 		return err
 	}
-	if written, tail := m.writer.LastWritten(), m.manifest.tail; tail != nil && getPositionAfterCopy(&written).Height < tail.FirstHeight() {
+	if written, tail := m.writer.LastWritten(), m.manifest.LastFrame; tail != nil && getPositionAfterCopy(&written).Height < tail.FirstHeight() {
 		m.warnOfDamage(written.LogSize, fmt.Errorf("its intact files end there, expected index %d", tail.FirstIndex()))
 	}
 	return nil
@@ -68,7 +70,7 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap
 
 // listIntactSegments leaves a damaged file in place until its replacement is complete.
 func (m *Mirror) listIntactSegments(checks []segmentCheck) (intact []segmentCheck, err error) {
-	var end logstore.Position
+	var end segment.Position
 	m.damagedPaths, intact = nil, make([]segmentCheck, 0, len(checks))
 	for _, segment := range checks {
 		if segment.Start.BlockCount < end.BlockCount {
@@ -96,7 +98,7 @@ func (m *Mirror) listIntactSegments(checks []segmentCheck) (intact []segmentChec
 // fillGapBeforeActive writes the segments between the header previous and the active file, and returns the
 // header that the active file must follow, also if the gap is unreadable. A CopyWriter truncates any other active file.
 func (m *Mirror) fillGapBeforeActive(ctx context.Context, tip, previous *certificate.Header) (certificate.Header, error) {
-	parent, err := logstore.ReadActiveParent(m.directory, m.reader.layout, m.verifyQC)
+	parent, err := mirror.ReadActiveParent(m.directory, m.reader.layout, m.verifyQC)
 	intactHeight := getPositionAfterCopy(previous).Height
 	if err == nil && getPositionAfterCopy(&parent).Height <= intactHeight {
 		parent, err = m.fetchActiveParent(ctx, tip, intactHeight)
@@ -125,7 +127,7 @@ func (m *Mirror) fetchActiveParent(ctx context.Context, tip *certificate.Header,
 	if len(ranges) > 0 {
 		height = ranges[len(ranges)-1].End.BlockCount
 	}
-	if tail := m.manifest.tail; tail != nil && layout.IsFirstOfSegment(tail) {
+	if tail := m.manifest.LastFrame; tail != nil && layout.IsFirstOfSegment(tail) {
 		height = max(height, tail.FirstHeight())
 	}
 	if err != nil || height <= intactHeight || height > tip.Height {
@@ -145,7 +147,7 @@ func (m *Mirror) fillGap(ctx context.Context, tip, previous, last *certificate.H
 		return m.explainConflict(last.Height,
 			fmt.Errorf("the segments before and after index %d are of different logs; keep them as evidence, and remove both from the mirror", end.LogSize))
 	}
-	writer, err := logstore.NewCopyWriter(m.directory, m.reader.layout, *previous, nil, m.recordSegment)
+	writer, err := mirror.NewCopyWriter(m.directory, m.reader.layout, *previous, nil, m.recordSegment)
 	if err != nil {
 		return err
 	}
@@ -180,14 +182,14 @@ func (m *Mirror) checkFrameOrigins(path string, maxFrameCount int) error {
 	defer func() { _ = file.Close() }() // nothing is written
 	council := m.reader.config.Council()
 	for range maxFrameCount {
-		var frame logstore.Frame
-		if data, readErr := logstore.ReadFrame(file); readErr != nil || frame.Parse(data) != nil {
+		var frame segment.Frame
+		if data, readErr := segment.ReadFrame(file); readErr != nil || frame.Parse(data) != nil {
 			break // the repair replaces what follows
 		}
 		if last := &frame.Last; last.CouncilID != council.ID() {
-			return fmt.Errorf("%w in %s: it is of council %s, expected %s", errForeignMirror, m.directory, last.CouncilID, council.ID())
+			return fmt.Errorf("%w in %s: it is of council %s, expected %s", mirror.ErrForeignMirror, m.directory, last.CouncilID, council.ID())
 		} else if _, isKnown := council.FindMembership(last.MembershipHash); !isKnown && last.Height > 0 {
-			return fmt.Errorf("%w in %s: height %d is of membership %s, which the source does not know", errForeignMirror, m.directory, last.Height, last.MembershipHash)
+			return fmt.Errorf("%w in %s: height %d is of membership %s, which the source does not know", mirror.ErrForeignMirror, m.directory, last.Height, last.MembershipHash)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -35,7 +36,7 @@ func (m *Mirror) runPassWithSalvage(ctx context.Context, onProgress ProgressFunc
 
 // findSalvagedFrames skips what it cannot read.
 func (m *Mirror) findSalvagedFrames(ctx context.Context) salvagedFrames {
-	paths, _ := logstore.ListDamagedSuffixes(m.directory)
+	paths, _ := mirror.ListDamagedSuffixes(m.directory)
 	return logstore.CollectIntactFrames(ctx, append(paths, m.damagedPaths...))
 }
 

@@ -12,7 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // A check of every file takes hours in a log of years. So an update checks the files that have been modified
@@ -54,7 +56,7 @@ func (m *Mirror) loadScrubPlan() *scrubPlan {
 	file := m.getScrubFile()
 	stored, loadErr := file.load()
 	info, err := os.Stat(file.path)
-	if m.checksAllFiles || m.manifest.tail == nil || stored == nil || loadErr != nil || err != nil {
+	if m.checksAllFiles || m.manifest.LastFrame == nil || stored == nil || loadErr != nil || err != nil {
 		return new(scrubPlan)
 	}
 	return &scrubPlan{info.ModTime(), *stored}
@@ -90,7 +92,7 @@ func (p *scrubPlan) selectModified(paths []string, workerCount int) []bool {
 }
 
 // selectSegments reports for each of ranges whether the check starts with it, and advances the turn.
-func (m *Mirror) selectSegments(ranges []logstore.SegmentRange) []bool {
+func (m *Mirror) selectSegments(ranges []segment.SegmentRange) []bool {
 	paths := make([]string, len(ranges))
 	for i := range ranges {
 		paths[i] = filepath.Join(logstore.GetSegmentsPath(m.directory), ranges[i].FileName())
@@ -114,13 +116,13 @@ func (m *Mirror) selectSegments(ranges []logstore.SegmentRange) []bool {
 
 // segmentCheck is the result of a check for one segment file. One that is not checked counts as intact.
 type segmentCheck struct {
-	logstore.SegmentFile
+	segment.SegmentFile
 	isChecked bool
 	err       error
 }
 
 // checkSegments verifies the selected segments, or all if isSelected is nil, and also the neighbours of each that fails.
-func (m *Mirror) checkSegments(ctx context.Context, ranges []logstore.SegmentRange, isSelected []bool) ([]segmentCheck, error) {
+func (m *Mirror) checkSegments(ctx context.Context, ranges []segment.SegmentRange, isSelected []bool) ([]segmentCheck, error) {
 	checks := make([]segmentCheck, len(ranges))
 	needsCheck := func(i int) bool {
 		return !checks[i].isChecked && (isSelected == nil || isSelected[i] || i > 0 && checks[i-1].err != nil || i+1 < len(checks) && checks[i+1].err != nil)
@@ -141,7 +143,7 @@ func (m *Mirror) checkSegments(ctx context.Context, ranges []logstore.SegmentRan
 		for _, i := range pending {
 			group.Go(func() error {
 				if ctx.Err() == nil {
-					checks[i].SegmentFile, checks[i].err = logstore.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.verifyQC)
+					checks[i].SegmentFile, checks[i].err = mirror.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.verifyQC)
 					checks[i].isChecked = true
 				}
 				return nil
@@ -156,7 +158,7 @@ func (m *Mirror) selectSnapshots(checks []segmentCheck) (selected []uint64) {
 	indexes := slices.Sorted(maps.Keys(m.manifest.Snapshots))
 	paths := make([]string, len(indexes))
 	for i, index := range indexes {
-		paths[i] = getSnapshotPath(m.directory, index)
+		paths[i] = mirror.GetSnapshotPath(m.directory, index)
 	}
 	for i, isModified := range m.scrub.selectModified(paths, m.reader.config.WorkerCount) {
 		segment := sort.Search(len(checks), func(j int) bool { return checks[j].End.LogSize > indexes[i] })

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -43,16 +45,16 @@ func (m *largeMirror) update(prepare func(*Mirror)) (repairCount int) {
 	return strings.Count(warnings.text, "is being repaired")
 }
 
-func (m *largeMirror) listSegments() []logstore.SegmentRange {
+func (m *largeMirror) listSegments() []segment.SegmentRange {
 	return require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory)))
 }
 
-func (m *largeMirror) getPath(segment logstore.SegmentRange) string {
+func (m *largeMirror) getPath(segment segment.SegmentRange) string {
 	return filepath.Join(logstore.GetSegmentsPath(m.directory), segment.FileName())
 }
 
 // flipBit damages a segment. With isSilent its modification time stays, as after a fault of the disk.
-func (m *largeMirror) flipBit(segment logstore.SegmentRange, isSilent bool) {
+func (m *largeMirror) flipBit(segment segment.SegmentRange, isSilent bool) {
 	data := require.Value(os.ReadFile(m.getPath(segment)))
 	data[len(data)/3] ^= 1
 	require.NoError(m.t, os.WriteFile(m.getPath(segment), data, 0o600))
@@ -106,7 +108,7 @@ func TestUpdateOfALargeMirrorRepairsWhatIsModifiedMissingOrNamed(t *testing.T) {
 
 func TestDigestsOfOldSegmentsLeaveTheManifestOnce(t *testing.T) {
 	t.Parallel()
-	mirror := &Mirror{directory: t.TempDir(), manifest: new(manifest)}
+	mirror := &Mirror{directory: t.TempDir(), manifest: new(mirror.Manifest)}
 	checks := make([]segmentCheck, maxManifestSegmentCount+1)
 	for i := range checks {
 		checks[i].Start.BlockCount, checks[i].End.BlockCount, checks[i].isChecked = uint64(i), uint64(i+1), true

@@ -9,16 +9,19 @@ import (
 	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-func (m *Mirror) getIntervalBits() uint8 { return m.reader.layout.SnapshotIntervalBits() }
+func (m *Mirror) getIntervalBits() uint8 { return logstore.GetSnapshotIntervalBits(m.reader.layout) }
 
 // checkSnapshots forgets the damaged snapshots, so that they are computed again.
 func (m *Mirror) checkSnapshots(digestIndexes []uint64) {
 	for _, index := range digestIndexes {
-		if _, err := readSnapshot(m.directory, index, m.manifest.Snapshots[index]); err != nil {
+		if _, err := mirror.ReadSnapshot(m.directory, index, m.manifest.Snapshots[index]); err != nil {
 			m.warnOfDamage(index, err)
 			delete(m.manifest.Snapshots, index)
 			m.attemptedInterval, m.manifest.HasStartSnapshots = 0, false
@@ -90,8 +93,8 @@ func (m *Mirror) newSnapshotTaker(council *certificate.Council) *snapshotTaker {
 }
 
 func (m *Mirror) writeSnapshot(digestIndex uint64, data []byte) error {
-	path := getSnapshotPath(m.directory, digestIndex)
-	if err := createDirectories(disk.OS{}, filepath.Dir(path)); err != nil {
+	path := mirror.GetSnapshotPath(m.directory, digestIndex)
+	if err := export.CreateDirectories(disk.OS{}, filepath.Dir(path)); err != nil {
 		return err
 	}
 	return disk.WriteFileAtomically(disk.OS{}, path, data)

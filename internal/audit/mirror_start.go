@@ -8,7 +8,10 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -18,7 +21,7 @@ import (
 func (m *Mirror) selectStart(ctx context.Context, tip *certificate.Header) error {
 	stored, _ := logstore.ReadCopyStart(m.directory, tip.CouncilID) // the manifest has it too
 	m.manifest.StartHeight = max(m.manifest.StartHeight, stored.BlockCount)
-	if m.manifest.tail != nil {
+	if m.manifest.LastFrame != nil {
 		return nil
 	}
 	segments, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
@@ -27,7 +30,7 @@ func (m *Mirror) selectStart(ctx context.Context, tip *certificate.Header) error
 	}
 	start, err := m.reader.findStart(ctx, tip)
 	m.manifest.StartHeight = start.Height
-	m.reader.warnIfDeleted(start, Range{})
+	m.reader.warnIfDeleted(start, logrecord.Range{})
 	return err
 }
 
@@ -40,7 +43,7 @@ func (m *Mirror) findFirstParent(ctx context.Context, tip *certificate.Header, i
 	case len(intact) > 0 && intact[0].Start.BlockCount == height:
 		return intact[0].Parent, nil
 	}
-	if parent, err := logstore.ReadActiveParent(m.directory, m.reader.layout, m.verifyQC); err != nil || getPositionAfterCopy(&parent).Height == height {
+	if parent, err := mirror.ReadActiveParent(m.directory, m.reader.layout, m.verifyQC); err != nil || getPositionAfterCopy(&parent).Height == height {
 		return parent, err
 	}
 	found, err := m.reader.readChunk(ctx, tip, height, height+1, readMode{keepsFrames: true, salvaged: m.salvaged})
@@ -60,7 +63,7 @@ func (m *Mirror) storeStartFiles(ctx context.Context, tip, parent *certificate.H
 	if parent.Height == 0 {
 		return nil
 	}
-	if stored, _ := logstore.ReadCopyStart(m.directory, tip.CouncilID); stored != logstore.PositionAfter(parent) {
+	if stored, _ := logstore.ReadCopyStart(m.directory, tip.CouncilID); stored != segment.PositionAfter(parent) {
 		if err := m.storeEdge(ctx, tip, parent); err != nil {
 			r.config.OnWarning(fmt.Errorf("the mirror lacks the hash tiles at its start, so its proofs will be certificates: %w", err))
 		}

@@ -16,7 +16,10 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -103,7 +106,7 @@ func TestMirrorPassesAFullReplayWithTheGenesisTrustRoot(t *testing.T) {
 	directory := newMirror(t, log)
 	reader := require.Value(newSourceReader(t, directory, require.Value(certificate.NewCouncil(*log.Council.Genesis())), nil))
 	checkWholeReplay(t, reader, log, ReplayOptions{Full: true})
-	require.Value(reader.Replay(t.Context(), ReplayOptions{Full: true, Range: Range{FromIndex: 4500}}))
+	require.Value(reader.Replay(t.Context(), ReplayOptions{Full: true, Range: logrecord.Range{FromIndex: 4500}}))
 	if !maps.Equal(readFiles(t, logstore.GetSegmentsPath(directory)), readFiles(t, exportSegments(t, log))) {
 		t.Error("the mirror's segments differ from the member's")
 	}
@@ -130,7 +133,7 @@ func TestMirrorResumesAndIsReadWhileItGrows(t *testing.T) {
 	}
 	// Chunks end where the scheduler puts them. Of the frames that were whole, only the last, which the writer held back, may be lost.
 	for data, err := range log.store.ReadFrames(t.Context(), 0, log.Tip.Height) {
-		if frame := require.Value(logstore.ParseFrame(require.Value(data, err))); frame.Last.LogSize < reportedCount {
+		if frame := require.Value(segment.ParseFrame(require.Value(data, err))); frame.Last.LogSize < reportedCount {
 			keptCount = frame.FirstIndex()
 		}
 	}
@@ -171,16 +174,16 @@ func TestEveryDamagedFileOfAMirrorIsReportedAndRepaired(t *testing.T) {
 	log := newSwitchedLog(t).testLog
 	directory := newMirror(t, log)
 	original, sealed := readFiles(t, directory), log.store.ListSealed()
-	stored := require.Value(loadManifest(directory, log.Council))
-	expectedRanges := map[string]Range{
-		manifestName: {FromIndex: stored.tail.FirstIndex(), ToIndex: stored.tail.FirstIndex() + 1},
-		"active":     {FromIndex: sealed[len(sealed)-1].End.LogSize, ToIndex: stored.tail.FirstIndex()},
+	stored := require.Value(mirror.LoadManifest(directory, log.Council))
+	expectedRanges := map[string]logrecord.Range{
+		mirror.ManifestName: {FromIndex: stored.LastFrame.FirstIndex(), ToIndex: stored.LastFrame.FirstIndex() + 1},
+		"active":            {FromIndex: sealed[len(sealed)-1].End.LogSize, ToIndex: stored.LastFrame.FirstIndex()},
 	}
 	for _, segment := range []logstore.SealedSegment{sealed[0], sealed[2], sealed[len(sealed)-1]} {
-		expectedRanges["segments/"+segment.FileName()] = Range{FromIndex: segment.Start.LogSize, ToIndex: segment.End.LogSize}
+		expectedRanges["segments/"+segment.FileName()] = logrecord.Range{FromIndex: segment.Start.LogSize, ToIndex: segment.End.LogSize}
 	}
 	for index := range stored.Snapshots {
-		expectedRanges[getSnapshotPath("", index)] = Range{FromIndex: index, ToIndex: index + 1}
+		expectedRanges[mirror.GetSnapshotPath("", index)] = logrecord.Range{FromIndex: index, ToIndex: index + 1}
 	}
 	if len(stored.Snapshots) != 4 {
 		t.Fatalf("the mirror has the snapshots %v, expected 4", stored.Snapshots)
@@ -191,7 +194,7 @@ func TestEveryDamagedFileOfAMirrorIsReportedAndRepaired(t *testing.T) {
 		for kind, damage := range fileDamage {
 			require.NoError(t, damage(filepath.Join(directory, name), len(original[name])))
 			_, err := replaySource(t, directory, log.Council)
-			if fault, _ := errors.AsType[*Fault](err); fault == nil || !expected.contains(fault.Index, 0) || kind == "deleted" && fault.Index != expected.FromIndex {
+			if fault, _ := errors.AsType[*Fault](err); fault == nil || !expected.Contains(fault.Index, 0) || kind == "deleted" && fault.Index != expected.FromIndex {
 				t.Errorf("%s %s: error %v, expected a fault in %+v", name, kind, err, expected)
 			}
 			require.Value(updateMirror(t.Context(), reader, directory, nil))
@@ -204,14 +207,14 @@ func TestEveryDamagedFileOfAMirrorIsReportedAndRepaired(t *testing.T) {
 
 func TestChangedEntryWithAValidChecksumIsReportedAndRepaired(t *testing.T) {
 	log := newTestLog(t).grow(2000)
-	directory, segment := newMirror(t, log), log.store.ListSealed()[1]
-	path := filepath.Join(logstore.GetSegmentsPath(directory), segment.FileName())
+	directory, sealedSegment := newMirror(t, log), log.store.ListSealed()[1]
+	path := filepath.Join(logstore.GetSegmentsPath(directory), sealedSegment.FileName())
 	file := require.Value(os.ReadFile(path))
-	for data, err := range log.store.ReadFrames(t.Context(), segment.Start.BlockCount+50, segment.Start.BlockCount+50) {
-		frame := require.Value(logstore.ParseFrame(require.Value(data, err)))
+	for data, err := range log.store.ReadFrames(t.Context(), sealedSegment.Start.BlockCount+50, sealedSegment.Start.BlockCount+50) {
+		frame := require.Value(segment.ParseFrame(require.Value(data, err)))
 		// The file's offsets stay valid only if the frame keeps its size.
 		for offset := 0; offset == 0 || len(frame.Encode()) != len(data); offset++ {
-			frame = require.Value(logstore.ParseFrame(data))
+			frame = require.Value(segment.ParseFrame(data))
 			frame.Entries[3][offset] ^= 1
 		}
 		require.NoError(t, os.WriteFile(path, bytes.Replace(file, data, frame.Encode(), 1), 0o600))
@@ -228,9 +231,9 @@ func TestMirrorKeepsItsFilesAgainstAnotherHistory(t *testing.T) {
 	directory := newMirror(t, newTestLog(t).grow(1000))
 	original := readFiles(t, directory)
 	for expected, log := range map[error]*testLog{
-		ErrFork:          newTestLog(t).growAltered(2000, 500),
-		ErrNoSource:      newTestLog(t).grow(500),
-		errForeignMirror: newTestLog(t, newTestEntry(1, chaintest.GenesisTime)).grow(2000),
+		ErrFork:                 newTestLog(t).growAltered(2000, 500),
+		ErrNoSource:             newTestLog(t).grow(500),
+		mirror.ErrForeignMirror: newTestLog(t, newTestEntry(1, chaintest.GenesisTime)).grow(2000),
 	} {
 		if _, err := updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil); !errors.Is(err, expected) || !maps.Equal(readFiles(t, directory), original) {
 			t.Errorf("error %v, expected %v and no change", err, expected)
@@ -244,10 +247,10 @@ func TestMirrorKeepsItsFilesAgainstAnotherHistory(t *testing.T) {
 func TestMirrorStoresNothingFromAByzantineMember(t *testing.T) {
 	log := newTestLog(t).grow(2000)
 	otherLayout := newTestLog(t)
-	otherLayout.store = require.Value(logstore.Open(memdisk.New(1), "/log", log.Council, log.Entries[:1], logstore.Options{Layout: logstore.Layout{FrameBits: 5, SegmentBits: 9}}))
+	otherLayout.store = require.Value(logstore.Open(memdisk.New(1), "/log", log.Council, log.Entries[:1], logstore.Options{Layout: segment.Layout{FrameBits: 5, SegmentBits: 9}}))
 	for name, byzantine := range map[string]http.Handler{
 		"boundaries": otherLayout.grow(2000).newHandler(),
-		"QCs": serveAlteredFrames(log, func(frame *logstore.Frame) {
+		"QCs": serveAlteredFrames(log, func(frame *segment.Frame) {
 			if frame.Certified != nil && frame.FirstIndex() < 100 {
 				frame.Certified.QC.Signatures[0][0] ^= 1
 			}
@@ -330,20 +333,20 @@ func TestReadStateStartsFromTheNearestSnapshot(t *testing.T) {
 	check(log.Tip.Time.Time(), reviewPolicy)
 
 	// A forged snapshot is passed over, although the manifest lists its digest.
-	stored := require.Value(loadManifest(directory, log.Council))
+	stored := require.Value(mirror.LoadManifest(directory, log.Council))
 	indexes := slices.Sorted(maps.Keys(stored.Snapshots))
 	last := indexes[len(indexes)-1]
-	forged := bytes.Replace(require.Value(os.ReadFile(getSnapshotPath(directory, last))), []byte("<= 10"), []byte("<= 99"), 1)
+	forged := bytes.Replace(require.Value(os.ReadFile(mirror.GetSnapshotPath(directory, last))), []byte("<= 10"), []byte("<= 99"), 1)
 	stored.Snapshots[last] = state.HashSnapshot(forged)
-	require.NoError(t, errors.Join(os.WriteFile(getSnapshotPath(directory, last), forged, 0o600), stored.save(directory, log.Council)))
+	require.NoError(t, errors.Join(os.WriteFile(mirror.GetSnapshotPath(directory, last), forged, 0o600), stored.Save(directory, log.Council)))
 	check(before.Time(), strictPolicy)
 }
 
 func TestManifestMatchesItsFixture(t *testing.T) {
 	log := newTestLog(t).grow(3)
 	directory := newMirror(t, log)
-	path := filepath.Join(directory, manifestName)
+	path := filepath.Join(directory, mirror.ManifestName)
 	require.MatchFixture(t, "testdata/mirror-2.json", require.Value(os.ReadFile(path)))
 	require.NoError(t, os.WriteFile(path, require.Value(os.ReadFile("testdata/mirror.json")), 0o600))
-	require.Equal(t, "log size of version 1", require.Value(loadManifest(directory, log.Council)).tail.Last.LogSize, log.Tip.LogSize)
+	require.Equal(t, "log size of version 1", require.Value(mirror.LoadManifest(directory, log.Council)).LastFrame.Last.LogSize, log.Tip.LogSize)
 }

@@ -10,7 +10,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
@@ -80,7 +81,7 @@ func verifyPrefixWithFrames(ctx context.Context, source FrameSource, seal, heade
 
 // proveWithFrames proves entry under the certified tip. It returns tileErr if no source has the frames either.
 func (r *Reader) proveWithFrames(ctx context.Context, entry []byte, index uint64, tileErr error) (*Inclusion, error) {
-	tip, err := r.fetchCertifiedTip(ctx, Range{ToIndex: index + 1})
+	tip, err := r.fetchCertifiedTip(ctx, logrecord.Range{ToIndex: index + 1})
 	if err != nil || index >= tip.Header.LogSize {
 		return nil, tileErr
 	}
@@ -125,7 +126,7 @@ type nodeSearch struct {
 	indexes []int64
 	hashes  []tlog.Hash
 	// ranges are those of the frames read so far.
-	ranges []logstore.SegmentRange
+	ranges []segment.SegmentRange
 }
 
 // findNodes fills s.hashes from the frames that hold firstHeight to lastHeight.
@@ -137,7 +138,7 @@ func (s *nodeSearch) findNodes(ctx context.Context, firstHeight, lastHeight uint
 		}
 	}
 	if len(s.ranges) == 0 {
-		return fmt.Errorf("heights %d and %d: %w", firstHeight, lastHeight, logstore.ErrUnavailable)
+		return fmt.Errorf("heights %d and %d: %w", firstHeight, lastHeight, segment.ErrUnavailable)
 	}
 	for i, storedIndex := range s.indexes {
 		level, index := tlog.SplitStoredHashIndex(storedIndex)
@@ -153,7 +154,7 @@ func (s *nodeSearch) findNodes(ctx context.Context, firstHeight, lastHeight uint
 				}
 			}
 			if search.pruneFailures(); search.low >= search.high {
-				return fmt.Errorf("no frame holds index %d: %w", leaf, logstore.ErrUnavailable)
+				return fmt.Errorf("no frame holds index %d: %w", leaf, segment.ErrUnavailable)
 			}
 			height, isLast := search.selectHeight()
 			if err := s.readFrame(ctx, height); err != nil {
@@ -170,7 +171,7 @@ func (s *nodeSearch) findNodes(ctx context.Context, firstHeight, lastHeight uint
 // readFrame records the range and the nodes of the frame that holds height.
 func (s *nodeSearch) readFrame(ctx context.Context, height uint64) error {
 	for data, err := range s.source.ReadFrames(ctx, height, height) {
-		var frame logstore.Frame
+		var frame segment.Frame
 		if err == nil {
 			err = frame.Parse(data)
 		}
@@ -183,7 +184,7 @@ func (s *nodeSearch) readFrame(ctx context.Context, height uint64) error {
 		if frame.FirstHeight() > height || frame.Last.Height < height {
 			break
 		}
-		s.ranges = append(s.ranges, logstore.SegmentRange{Start: frame.Start(), End: frame.End()})
+		s.ranges = append(s.ranges, segment.SegmentRange{Start: frame.Start(), End: frame.End()})
 		for i, storedIndex := range s.indexes {
 			level, index := tlog.SplitStoredHashIndex(storedIndex)
 			if hash, found := frame.FindNode(level, uint64(index)); found {
@@ -192,5 +193,5 @@ func (s *nodeSearch) readFrame(ctx context.Context, height uint64) error {
 		}
 		return nil
 	}
-	return fmt.Errorf("height %d: %w", height, logstore.ErrUnavailable)
+	return fmt.Errorf("height %d: %w", height, segment.ErrUnavailable)
 }

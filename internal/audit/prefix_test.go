@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -27,9 +28,9 @@ func damageFrameOfEntry(t *testing.T, log *testLog, directory string, index uint
 func TestLostFrameBlocksNoDistantSearchUnderRetiredKeys(t *testing.T) {
 	directory := t.TempDir()
 	log := newTestLog(t).openOnDisk(directory).grow(1200).rotateKeys().grow(2480).rotateKeys().grow(2500)
-	const tileEnd = 8 * logstore.TileWidth
+	const tileEnd = 8 * segment.TileWidth
 	damageFrameOfEntry(t, log, directory, tileEnd-1)
-	if _, err := log.openOnDisk(directory).store.ReadHashes(logstore.TileHeight, 0, tileEnd/logstore.TileWidth); err == nil {
+	if _, err := log.openOnDisk(directory).store.ReadHashes(segment.TileHeight, 0, tileEnd/segment.TileWidth); err == nil {
 		t.Fatal("the store serves the tile of level 1, expected a lost node")
 	}
 	for _, reader := range []*Reader{newTestReader(t, log, Config{}), require.Value(newSourceReader(t, directory, log.Council, nil))} {
@@ -61,7 +62,7 @@ func TestLostFrameBlocksNoDistantCursor(t *testing.T) {
 	log := newTestLog(t).openOnDisk(directory).grow(2300)
 	var progress cursor
 	progress.advance(&log.Tip, 0)
-	damageFrameOfEntry(t, log.grow(2500), directory, 8*logstore.TileWidth-1)
+	damageFrameOfEntry(t, log.grow(2500), directory, 8*segment.TileWidth-1)
 	forked := cursor{Next: progress.Next, Root: log.Tip.Root}
 	for _, reader := range []*Reader{newTestReader(t, log.openOnDisk(directory), Config{}), require.Value(newSourceReader(t, directory, log.Council, nil))} {
 		require.NoError(t, reader.checkCursorRoot(t.Context(), &log.Tip, &progress))
@@ -85,7 +86,7 @@ func TestLostFrameBlocksNoDistantMonitorOrTileExport(t *testing.T) {
 		require.NoError(t, os.CopyFS(expectedPath, os.DirFS(exportPath)))
 		require.Value(exportTiles(t.Context(), newTestReader(t, log.grow(2500), Config{}), expectedPath, nil))
 
-		damageFrameOfEntry(t, log, directory, 8*logstore.TileWidth-1)
+		damageFrameOfEntry(t, log, directory, 8*segment.TileWidth-1)
 		require.NoError(t, os.WriteFile(filepath.Join(dataPath, checkpoint.FileName), log.Cosign(), 0o600))
 		if reader = newTestReader(t, log.openOnDisk(directory), Config{}); isLocal {
 			reader = require.Value(newSourceReader(t, directory, log.Council, nil))

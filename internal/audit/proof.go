@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -82,7 +83,7 @@ func (r *Reader) FetchCheckpoint(ctx context.Context, minLogSize uint64) (*certi
 				return checkpoint, err
 			}
 			if !time.Now().Before(deadline) || wait.Sleep(ctx, retryDelay/2) != nil {
-				return nil, fmt.Errorf("its checkpoint has %d entries, expected at least %d: %w", checkpoint.LogSize, minLogSize, logstore.ErrUnavailable)
+				return nil, fmt.Errorf("its checkpoint has %d entries, expected at least %d: %w", checkpoint.LogSize, minLogSize, segment.ErrUnavailable)
 			}
 		}
 	})
@@ -114,7 +115,7 @@ func NewCertifiedInclusion(proof *certificate.Certificate) *Inclusion {
 
 // ReadEntry returns the verified entry at index.
 func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
-	tip, err := r.fetchTipForRange(ctx, Range{ToIndex: index + 1})
+	tip, err := r.fetchTipForRange(ctx, logrecord.Range{ToIndex: index + 1})
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +126,7 @@ func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
 // tip, as in a halted council. It reads frames only if no source serves the tiles.
 // If entry is not there, the error matches ErrNotInLog.
 func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
-	if index >= logstore.MaxLogSize {
+	if index >= segment.MaxLogSize {
 		return nil, fmt.Errorf("%w: index %d is out of range", ErrNotInLog, index)
 	}
 	checkpoint, err := r.FetchCheckpoint(ctx, index+1)
@@ -147,12 +148,12 @@ func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclus
 
 // isCheckpointMissing reports that FetchCheckpoint found none that is current and large enough.
 func isCheckpointMissing(err error) bool {
-	return errors.Is(err, ErrNoSource) || errors.Is(err, errNoCheckpoint) || errors.Is(err, logstore.ErrUnavailable) ||
+	return errors.Is(err, ErrNoSource) || errors.Is(err, errNoCheckpoint) || errors.Is(err, segment.ErrUnavailable) ||
 		errors.Is(err, certificate.ErrSupersededMembership)
 }
 
 func (r *Reader) proveUnderTip(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
-	tip, err := r.fetchCertifiedTip(ctx, Range{ToIndex: index + 1})
+	tip, err := r.fetchCertifiedTip(ctx, logrecord.Range{ToIndex: index + 1})
 	if err != nil {
 		return nil, err
 	}
@@ -238,7 +239,7 @@ type tileReader struct {
 	cache  *lru.Cache[tlog.Tile, []byte]
 }
 
-func (*tileReader) Height() int { return logstore.TileHeight }
+func (*tileReader) Height() int { return segment.TileHeight }
 
 // SaveTiles receives tiles once they are authenticated.
 func (t *tileReader) SaveTiles(tiles []tlog.Tile, data [][]byte) {

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -88,7 +88,7 @@ type Config struct {
 	// Timeout bounds the retries of one read while no source answers.
 	Timeout time.Duration
 	// Layout is that of the council's log. Only the lab changes the default.
-	Layout logstore.Layout
+	Layout segment.Layout
 	// OnWarning, if set, receives concurrently what the reader works around, such
 	// as the *Fault of a source that serves wrong data.
 	OnWarning func(error)
@@ -97,7 +97,7 @@ type Config struct {
 // Reader reads and verifies a council's log. It is safe for concurrent use.
 type Reader struct {
 	config Config
-	layout logstore.Layout
+	layout segment.Layout
 	// chunkEntryCount is the intended size of a chunk.
 	chunkEntryCount float64
 	reportBacklog   int
@@ -142,9 +142,9 @@ func NewReader(config Config) *Reader {
 		config.OnWarning = func(error) {}
 	}
 	return &Reader{
-		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
+		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << segment.DefaultLayout.SegmentBits,
 		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog, scrubEntryCount: defaultScrubEntryCount,
-		failureCounts: make(map[string]int), layout: cmp.Or(config.Layout, logstore.DefaultLayout), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
+		failureCounts: make(map[string]int), layout: cmp.Or(config.Layout, segment.DefaultLayout), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays, maxLogLead: defaultMaxLogLead, progressTimeout: defaultProgressTimeout,
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
@@ -17,7 +18,7 @@ const cursorSaveInterval = time.Second
 // ReplayOptions configures Replay.
 type ReplayOptions struct {
 	// Range is widened to whole blocks.
-	Range Range `json:"range,omitzero"`
+	Range logrecord.Range `json:"range,omitzero"`
 	// Full also checks every client signature, and decides every request again.
 	Full bool `json:"full,omitzero"`
 	// Shard, if set, selects a part of Range. It excludes CursorPath.
@@ -87,7 +88,7 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		return file.save(progress)
 	}
 	if options.Full && (start != end || options.Shard.Count > 0) {
-		report.Start.StateDigest, report.End.StateDigest, err = r.executeBlocks(ctx, tip, start, end, onVerified)
+		report.Start.StateDigest, report.End.StateDigest, err = r.executeBlocks(ctx, tip, start, end, options.Shard.Number > 1, onVerified)
 	} else {
 		err = r.scanBlocks(ctx, tip, start, end, discardBlocks, func(_ context.Context, next *chunk) func() error {
 			return func() error { return onVerified(next) }
@@ -133,7 +134,7 @@ func (r *Reader) findReplayBounds(ctx context.Context, tip *certificate.Header, 
 		}
 	}
 	switch isEmpty := !hasBlocksBetween(start, end); {
-	case isEmpty && retained.Height > 0 && options.Range.isEndedBy(start.LogSize, retained.firstTime):
+	case isEmpty && retained.Height > 0 && options.Range.IsEndedBy(start.LogSize, retained.firstTime):
 		return start, end, retained.newDeletedError("the range")
 	case isEmpty:
 		return start, end, fmt.Errorf("the range selects nothing in a log of %d entries", tip.LogSize)

@@ -34,13 +34,18 @@ type executor struct {
 }
 
 // executeBlocks is scanBlocks that also decides every request from start on again. It returns the digests of the states at start and at end.
-func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(*chunk) error) (startDigest, endDigest certificate.Hash, err error) {
+// With followsShard, another shard checks the digest entries before start, and JoinShards the state at start.
+func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, followsShard bool, onVerified func(*chunk) error) (startDigest, endDigest certificate.Hash, err error) {
 	if start.Height >= end.Height && start != end {
 		return startDigest, endDigest, r.scanBlocks(ctx, tip, start, end, discardBlocks, nil) // only checks the bounds
 	}
-	e := &executor{stateBuilder{council: r.config.Council()}, make(chan *run, 2*r.config.WorkerCount)}
+	e := &executor{stateBuilder{council: r.config.Council(), options: state.Options{TrustsDigests: followsShard}}, make(chan *run, 2*r.config.WorkerCount)}
 	if err := r.buildState(ctx, tip, &e.stateBuilder, start.LogSize, start); err != nil {
 		return startDigest, endDigest, err
+	}
+	e.options.TrustsDigests = false
+	if e.machine != nil {
+		e.machine.VerifyDigests()
 	}
 	startDigest = e.computeDigest()
 	if err := r.executeFromState(ctx, tip, e, start, end, onVerified); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -134,7 +135,7 @@ func TestFullReplayAcrossPolicyAndMembershipChanges(t *testing.T) {
 	reader := newTestReader(t, log, Config{})
 	reader.chunkEntryCount = 2000
 	checkWholeReplay(t, reader, log, ReplayOptions{Full: true})
-	for _, selection := range []Range{{ToIndex: 1300}, {FromIndex: 1300}} {
+	for _, selection := range []logrecord.Range{{ToIndex: 1300}, {FromIndex: 1300}} {
 		if _, err := reader.Replay(t.Context(), ReplayOptions{Full: true, Range: selection}); err != nil {
 			t.Errorf("range %+v: %v", selection, err)
 		}

@@ -20,8 +20,9 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -56,14 +57,14 @@ func TestReplayAcrossKeyRotations(t *testing.T) {
 func TestReplayRangesCoverTheLog(t *testing.T) {
 	log := newTestLog(t).grow(2000)
 	reader := newTestReader(t, log, Config{})
-	for _, selection := range []Range{{ToIndex: 1}, {ToIndex: 701}, {FromIndex: 701, ToIndex: 1300}, {FromIndex: 1300}, {FromIndex: 1999, ToIndex: 5000}} {
+	for _, selection := range []logrecord.Range{{ToIndex: 1}, {ToIndex: 701}, {FromIndex: 701, ToIndex: 1300}, {FromIndex: 1300}, {FromIndex: 1999, ToIndex: 5000}} {
 		result := require.Value(reader.Replay(t.Context(), ReplayOptions{Range: selection}))
 		expectedEnd := min(selection.ToIndex-1, 1999) + 1
 		if selection.FromIndex-result.FirstIndex > 9 || result.LogSize-expectedEnd > 9 || result.Root != require.Value(chaintest.ComputeRoot(log.store, result.LogSize)) {
 			t.Errorf("range %+v: result %+v", selection, result)
 		}
 	}
-	if _, err := reader.Replay(t.Context(), ReplayOptions{Range: Range{FromIndex: 2000}}); err == nil {
+	if _, err := reader.Replay(t.Context(), ReplayOptions{Range: logrecord.Range{FromIndex: 2000}}); err == nil {
 		t.Error("a range beyond the log succeeded")
 	}
 }
@@ -94,14 +95,14 @@ func TestReplayResumes(t *testing.T) {
 }
 
 // serveAlteredFrames passes each frame of log through alter.
-func serveAlteredFrames(log *testLog, alter func(*logstore.Frame)) http.Handler {
+func serveAlteredFrames(log *testLog, alter func(*segment.Frame)) http.Handler {
 	return routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first, last := parseHeights(r)
 		for data, err := range log.store.ReadFrames(r.Context(), first, last) {
 			if err != nil { // the reader has gone
 				return
 			}
-			frame := require.Value(logstore.ParseFrame(data))
+			frame := require.Value(segment.ParseFrame(data))
 			alter(frame)
 			writeBody(w, frame.Encode())
 		}
@@ -112,14 +113,14 @@ func TestReplayReportsTheIndexOfAWrongEntry(t *testing.T) {
 	const index = 1030
 	log := newTestLog(t).grow(2000)
 	alterEntries := func(alter func(entries [][]byte)) http.Handler {
-		return serveAlteredFrames(log, func(frame *logstore.Frame) {
+		return serveAlteredFrames(log, func(frame *segment.Frame) {
 			if frame.FirstIndex() <= index && index < frame.Last.LogSize {
 				alter(frame.Entries[index-frame.FirstIndex():])
 			}
 		})
 	}
 	// This member has recomputed every hash and header, but cannot sign them.
-	rewritten := serveAlteredFrames(newTestLog(t).growAltered(2000, index), func(frame *logstore.Frame) {
+	rewritten := serveAlteredFrames(newTestLog(t).growAltered(2000, index), func(frame *segment.Frame) {
 		if frame.Certified != nil && frame.Certified.Header.LogSize > index {
 			frame.Certified.QC.Signatures[0][0] ^= 1
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 )
@@ -100,7 +101,7 @@ type ReportResult struct {
 	*certificate.ResultReport
 }
 
-func (r *ReportRow) setDecision(record *Record, resourcePattern string, ends operationEnds) {
+func (r *ReportRow) setDecision(record *logrecord.Record, resourcePattern string, ends operationEnds) {
 	decision := &record.Decision
 	r.Outcome, r.Reason, r.PolicyDigest, r.PolicyIDs = decision.Outcome, decision.Reason, decision.PolicyDigest, decision.PolicyIDs
 	r.Reviewers, r.Attempts = decision.Reviewers, decision.Attempts
@@ -111,7 +112,7 @@ func (r *ReportRow) setDecision(record *Record, resourcePattern string, ends ope
 	r.Operation, r.ExpiresAt = describe.NewOperation(record.Entry), record.ExpiresAt().Time()
 	r.Acknowledgment = describe.NewAcknowledgment(record.Entry)
 	isSelected := func(resource string) bool {
-		return matchesResource(resourcePattern, resource) || r.Operation != nil && isAncestorOfPattern(resourcePattern, resource)
+		return logrecord.MatchesResource(resourcePattern, resource) || r.Operation != nil && logrecord.IsAncestorOfPattern(resourcePattern, resource)
 	}
 	r.status = describe.NewApprovalStatus(record.Entry, isSelected)
 	r.status.HasOperation = r.Operation != nil
@@ -137,7 +138,7 @@ func (r *ReportRow) settle(now time.Time) (isFinal bool) {
 
 // reporter holds the rows that are open, and those behind them.
 type reporter struct {
-	filter Filter
+	filter logrecord.Filter
 	// query, if not nil, selects every entry on which a matching row depends.
 	query searchindex.Query
 	yield func(*ReportRow) bool
@@ -174,7 +175,7 @@ type reporter struct {
 //
 // After those come the requests that were made before the range, and reviewed,
 // decided or used in it. A second scan reads them, from the earliest on.
-func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRow) bool) (Coverage, error) {
+func (r *Reader) Report(ctx context.Context, filter logrecord.Filter, yield func(*ReportRow) bool) (Coverage, error) {
 	tip, err := r.FetchTip(ctx)
 	if err != nil {
 		return Coverage{}, err
@@ -182,13 +183,13 @@ func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRo
 	return r.reportWithQuery(ctx, tip, filter, newResourceQuery(filter), yield)
 }
 
-func (r *Reader) reportWithQuery(ctx context.Context, tip *certificate.Header, filter Filter, query searchindex.Query, yield func(*ReportRow) bool) (Coverage, error) {
+func (r *Reader) reportWithQuery(ctx context.Context, tip *certificate.Header, filter logrecord.Filter, query searchindex.Query, yield func(*ReportRow) bool) (Coverage, error) {
 	report := &reporter{filter: filter, query: query, yield: yield, earlierKeys: make(map[certificate.RequestKey]bool), earliestTime: tip.Time.Time()}
 	coverage, err := r.scanReport(ctx, tip, report)
 	if err != nil || report.isStopped || len(report.earlierKeys) == 0 {
 		return coverage, err
 	}
-	filter.Range = Range{Since: report.earliestTime, ToIndex: report.firstIndex}
+	filter.Range = logrecord.Range{Since: report.earliestTime, ToIndex: report.firstIndex}
 	earlierCoverage, err := r.scanReport(ctx, tip, &reporter{filter: filter, query: query, yield: yield, selectedKeys: report.earlierKeys})
 	coverage.IsStale = coverage.IsStale || earlierCoverage.IsStale
 	return coverage, err
@@ -210,7 +211,7 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 			return coverage, err
 		}
 		report.isDeferring = false
-		if start, _, err = r.findBounds(ctx, tip, Range{FromIndex: report.resumeIndex}); err != nil {
+		if start, _, err = r.findBounds(ctx, tip, logrecord.Range{FromIndex: report.resumeIndex}); err != nil {
 			return Coverage{}, err
 		}
 	}
@@ -221,7 +222,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	filter := report.filter
 	var now time.Time // the latest that is authenticated
 	mode := readMode{selectEntry: newReportSelector(filter), query: report.query}
-	err := r.newLinker(&Filter{}).scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
+	err := r.newLinker(&logrecord.Filter{}).scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []logrecord.Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {
 			for i := range records {
@@ -234,7 +235,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 				now = last.Time.Time()
 			}
 			if !report.emitFinalRows(now) || report.isDeferring && len(report.queue) <= report.backlogLimit/2 ||
-				len(report.queue) == 0 && last.LogSize >= end.LogSize && filter.isEndedBy(tip.LogSize, tip.Time) {
+				len(report.queue) == 0 && last.LogSize >= end.LogSize && filter.IsEndedBy(tip.LogSize, tip.Time) {
 				return errScanStopped
 			}
 			return nil
@@ -260,28 +261,28 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 		}
 	}
 	report.queue = nil
-	return r.checkCoverage(ctx, tip, Range{}), nil
+	return r.checkCoverage(ctx, tip, logrecord.Range{}), nil
 }
 
 // newReportSelector also passes every entry that may end a lease or a freeze, and the uses of an
 // approval that Filter.Principal has only reviewed, or that is for an ancestor of Filter.Resource.
-func newReportSelector(filter Filter) func([]byte) bool {
-	selectEntry := filter.newSelector()
-	if filter.selectsAll() {
+func newReportSelector(filter logrecord.Filter) func([]byte) bool {
+	selectEntry := filter.NewSelector()
+	if filter.SelectsAll() {
 		return selectEntry
 	}
 	root, _, _ := strings.Cut(filter.Resource, "/")
-	selectUse := (&Filter{Action: filter.Action, Resource: root}).newSelector()
+	selectUse := (&logrecord.Filter{Action: filter.Action, Resource: root}).NewSelector()
 	return func(entry []byte) bool {
 		summary, _ := certificate.PeekEntry(entry) // selectEntry passes a malformed entry
-		if isSelfDescribing(&summary) {
+		if logrecord.IsSelfDescribing(&summary) {
 			return selectUse(entry)
 		}
 		return summary.HasEffects || selectEntry(entry)
 	}
 }
 
-func (r *reporter) addRecord(record *Record) {
+func (r *reporter) addRecord(record *logrecord.Record) {
 	r.recentRecordCount++
 	request := record.Request
 	r.ends.addRecord(record)
@@ -304,18 +305,18 @@ func (r *reporter) addRecord(record *Record) {
 	}
 }
 
-func (r *reporter) addRequest(record *Record) {
+func (r *reporter) addRequest(record *logrecord.Record) {
 	// The reviewers and the outcome of a pending request are not known yet.
 	known, request := r.filter, record.Request
 	needsOperation := false
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
-		needsOperation = known.matchesAncestor(request) && !known.matches(record)
+		needsOperation = known.MatchesAncestor(request) && !known.Matches(record)
 	}
 	if needsOperation {
 		known.Resource = ""
 	}
-	if r.isDeferring || record.Index < r.resumeIndex || r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.selectsRecord(record) {
+	if r.isDeferring || record.Index < r.resumeIndex || r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.SelectsRecord(record) {
 		return
 	}
 	if len(r.queue) >= r.backlogLimit {
@@ -333,11 +334,11 @@ func (r *reporter) addRequest(record *Record) {
 }
 
 // recordEarlierRequest records that record acts on a request which may precede the range.
-func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestKey, id certificate.RequestID) {
+func (r *reporter) recordEarlierRequest(record *logrecord.Record, key certificate.RequestKey, id certificate.RequestID) {
 	// Only the request itself shows whether the other fields of the filter match.
-	known := Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
+	known := logrecord.Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
 	earliest := id.Time().Add(-certificate.RequestWindow).Time()
-	if r.earlierKeys != nil && !r.isDeferring && r.firstIndex > 0 && !earliest.After(r.firstTime) && known.selectsRecord(record) {
+	if r.earlierKeys != nil && !r.isDeferring && r.firstIndex > 0 && !earliest.After(r.firstTime) && known.SelectsRecord(record) {
 		r.earlierKeys[key] = true
 		if earliest.Before(r.earliestTime) {
 			r.earliestTime = earliest
@@ -345,7 +346,7 @@ func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestK
 	}
 }
 
-func (r *ReportRow) addCitation(record *Record) {
+func (r *ReportRow) addCitation(record *logrecord.Record) {
 	r.lastIndex = record.Index
 	switch request := record.Request; {
 	case request.Kind == certificate.RequestReview:
@@ -388,7 +389,7 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 func (r *reporter) emitRow(row *ReportRow) bool {
 	delete(r.rows, row.key)
 	principal := r.filter.Principal
-	isInvolved := principal == "" || principal == row.Principal || r.filter.isPrincipalChanged(row.Changes) ||
+	isInvolved := principal == "" || principal == row.Principal || r.filter.IsPrincipalChanged(row.Changes) ||
 		slices.ContainsFunc(row.Reviews, func(review ReportReview) bool { return review.Principal == principal })
 	if !isInvolved || row.needsOperation && row.Operation == nil || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
 		return true

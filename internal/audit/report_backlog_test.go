@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -15,7 +16,7 @@ func TestReportBoundsTheRowsOfUnusedApprovals(t *testing.T) {
 	log := newDecidedLog(t)
 	log.openGates(20, certificate.OutcomeApproved)
 	report := &reporter{yield: func(*ReportRow) bool { return true }, rows: map[certificate.RequestKey]*ReportRow{}, backlogLimit: backlogLimit}
-	for _, record := range searchRecords(t, newTestReader(t, log.testLog, Config{}), Filter{}) {
+	for _, record := range searchRecords(t, newTestReader(t, log.testLog, Config{}), logrecord.Filter{}) {
 		report.addRecord(&record)
 		report.emitFinalRows(record.BlockTime)
 	}
@@ -40,7 +41,7 @@ func TestReportHasTheSameRowsWithAnyBacklogLimit(t *testing.T) {
 			log.commit(log.Append(time.Hour))
 		}
 	}
-	for _, filter := range []Filter{{}, {Range: Range{FromIndex: 12, ToIndex: 34}}} {
+	for _, filter := range []logrecord.Filter{{}, {Range: logrecord.Range{FromIndex: 12, ToIndex: 34}}} {
 		listRows := func(backlogLimit int) (rows []string) {
 			reader := newTestReader(t, log.testLog, Config{})
 			reader.reportBacklog, reader.chunkEntryCount = backlogLimit, 4

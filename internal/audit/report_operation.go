@@ -2,6 +2,7 @@ package audit
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
@@ -15,8 +16,8 @@ type operationKey struct {
 // ended it, or 0. It keeps the highest index, so a pass that reads entries again changes nothing.
 type operationEnds map[operationKey]uint64
 
-// addRecord applies the releases, breaks and ends of freezes in record.
-func (ends operationEnds) addRecord(record *Record) {
+// AddRecord applies the releases, breaks and ends of freezes in record.
+func (ends operationEnds) addRecord(record *logrecord.Record) {
 	for _, kind := range [...]certificate.EffectKind{certificate.EffectLease, certificate.EffectFreeze} {
 		if !describe.EndsOperation(record.Entry, kind) {
 			continue
@@ -38,7 +39,7 @@ type trackedOperation struct {
 }
 
 // trackOperation follows operation, which the approval in record started, on the resources that isSelected accepts.
-func (ends operationEnds) trackOperation(record *Record, operation *describe.Operation, isSelected func(resource string) bool) *trackedOperation {
+func (ends operationEnds) trackOperation(record *logrecord.Record, operation *describe.Operation, isSelected func(resource string) bool) *trackedOperation {
 	tracked := &trackedOperation{ends: ends, index: record.Index}
 	for resource := range record.Request.AllResources() {
 		if isSelected(resource) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -23,13 +24,13 @@ const (
 	indexCostDivisor = 8
 )
 
-func newResourceQuery(filter Filter) searchindex.Query {
-	return (&Filter{Resource: filter.Resource}).newIndexQuery()
+func newResourceQuery(filter logrecord.Filter) searchindex.Query {
+	return newIndexQuery(&logrecord.Filter{Resource: filter.Resource})
 }
 
 // ReportAll is Report for a caller that takes every row. With Filter.Principal it uses the
 // search index where that is faster, and then yields the first row only after a first pass.
-func (r *Reader) ReportAll(ctx context.Context, filter Filter, yield func(*ReportRow) bool) (Coverage, error) {
+func (r *Reader) ReportAll(ctx context.Context, filter logrecord.Filter, yield func(*ReportRow) bool) (Coverage, error) {
 	tip, err := r.FetchTip(ctx)
 	if err != nil {
 		return Coverage{}, err
@@ -42,7 +43,7 @@ func (r *Reader) ReportAll(ctx context.Context, filter Filter, yield func(*Repor
 }
 
 // findPrincipalQuery returns the query for the rows of filter.Principal, or nil if a scan is faster.
-func (r *Reader) findPrincipalQuery(ctx context.Context, tip *certificate.Header, filter Filter) (searchindex.Query, error) {
+func (r *Reader) findPrincipalQuery(ctx context.Context, tip *certificate.Header, filter logrecord.Filter) (searchindex.Query, error) {
 	start, end, err := r.findBounds(ctx, tip, filter.Range)
 	if err != nil || end.LogSize < start.LogSize+minIndexedSegmentCount<<r.layout.SegmentBits {
 		return nil, err
@@ -80,7 +81,7 @@ func (r *Reader) widenByRowLifetime(ctx context.Context, tip *certificate.Header
 	if err := errors.Join(firstErr, lastErr); err != nil {
 		return start, end, err
 	}
-	wide, retained := Range{Since: firstTime.Add(-maxRowLifetime), Until: lastTime.Add(maxRowLifetime)}, r.getStart()
+	wide, retained := logrecord.Range{Since: firstTime.Add(-maxRowLifetime), Until: lastTime.Add(maxRowLifetime)}, r.getStart()
 	if retained.firstTime.Time().Before(wide.Since) {
 		return r.findBounds(ctx, tip, wide)
 	}
@@ -90,14 +91,14 @@ func (r *Reader) widenByRowLifetime(ctx context.Context, tip *certificate.Header
 
 // collectRowResources returns the query of principal with the resources of its accepted reviews, its leases and its freezes, or nil if they are too many.
 func (r *Reader) collectRowResources(ctx context.Context, tip *certificate.Header, start, end position, principal string) (searchindex.Query, error) {
-	filter := &Filter{Principal: principal}
-	query := filter.newIndexQuery()
+	filter := &logrecord.Filter{Principal: principal}
+	query := newIndexQuery(filter)
 	addResource := func(resource string) {
 		if resource != "" && len(query) <= maxReportQueryLength {
 			query = query.WithResource(resource)
 		}
 	}
-	err := r.newLinker(filter).scanRecords(ctx, tip, start, end, filter.newReadMode(), func(records []Record, _ *chunk) func() error {
+	err := r.newLinker(filter).scanRecords(ctx, tip, start, end, newReadMode(filter), func(records []logrecord.Record, _ *chunk) func() error {
 		return func() error {
 			for i := range records {
 				if subject := findDependentSubject(&records[i], principal); subject != nil {
@@ -123,7 +124,7 @@ func (r *Reader) collectRowResources(ctx context.Context, tip *certificate.Heade
 }
 
 // findDependentSubject returns the request of a row of principal that depends on the entries of others, or nil.
-func findDependentSubject(record *Record, principal string) *describe.Subject {
+func findDependentSubject(record *logrecord.Record, principal string) *describe.Subject {
 	switch request := record.Request; {
 	case request == nil || request.Principal != principal:
 	case request.Kind == certificate.RequestReview && record.Decision.Outcome == certificate.OutcomeAccepted:

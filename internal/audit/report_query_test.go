@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -42,13 +43,13 @@ func TestIndexedReportOfAPrincipalEqualsAScan(t *testing.T) {
 	h.CommitBlock(require.Value(certificate.NewCitingUseRequest(certificate.RequestRedeem, approval, "")))
 	h.CommitBlock(&certificate.Request{Kind: certificate.RequestAction, Action: "lease.break", Resource: "site2"})
 	h.GrowKept(1000).CertifySearchIndex()
-	encodeRows := func(report func(context.Context, Filter, func(*ReportRow) bool) (Coverage, error), filter Filter) string {
+	encodeRows := func(report func(context.Context, logrecord.Filter, func(*ReportRow) bool) (Coverage, error), filter logrecord.Filter) string {
 		var output bytes.Buffer
 		require.Value(report(t.Context(), filter, func(row *ReportRow) bool { output.Write(codec.EncodeJSON(row)); return true }))
 		return output.String()
 	}
-	for _, selection := range []Range{{}, {FromIndex: useIndex}} {
-		filter := Filter{Principal: "reviewer", Range: selection}
+	for _, selection := range []logrecord.Range{{}, {FromIndex: useIndex}} {
+		filter := logrecord.Filter{Principal: "reviewer", Range: selection}
 		reader, queryCount := newCountingReader(t, h)
 		expected := encodeRows(reader.Report, filter)
 		if !bytes.Contains([]byte(expected), []byte(`"redeem"`)) || selection.FromIndex == 0 && !bytes.Contains([]byte(expected), []byte(`"ended"`)) || queryCount.Load() > 0 {
@@ -61,14 +62,14 @@ func TestIndexedReportOfAPrincipalEqualsAScan(t *testing.T) {
 	h, _ = newIndexedHistory(t)
 	reader, _ := newCountingReader(t, h)
 	for _, principal := range []string{"admin", "reviewer", "nobody"} {
-		require.Equal(t, "the rows of "+principal, encodeRows(reader.ReportAll, Filter{Principal: principal}), encodeRows(reader.Report, Filter{Principal: principal}))
+		require.Equal(t, "the rows of "+principal, encodeRows(reader.ReportAll, logrecord.Filter{Principal: principal}), encodeRows(reader.Report, logrecord.Filter{Principal: principal}))
 	}
 }
 
 func TestIndexedParquetExportEqualsAScan(t *testing.T) {
 	t.Parallel()
 	h, _ := newIndexedHistory(t)
-	for _, filter := range []Filter{{Principal: "reviewer"}, {Resource: "site1/bay2"}, {Resource: "site2", Range: Range{FromIndex: 200, ToIndex: 800}}} {
+	for _, filter := range []logrecord.Filter{{Principal: "reviewer"}, {Resource: "site1/bay2"}, {Resource: "site2", Range: logrecord.Range{FromIndex: 200, ToIndex: 800}}} {
 		reader, queryCount := newCountingReader(t, h)
 		directory := t.TempDir()
 		result := require.Value(exportParquet(t.Context(), reader, directory, filter, nil))

@@ -10,11 +10,12 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // listReport describes each row as "resource outcome reviews use".
-func listReport(t *testing.T, reader *Reader, filter Filter) (lines []string) {
+func listReport(t *testing.T, reader *Reader, filter logrecord.Filter) (lines []string) {
 	require.Value(reader.Report(t.Context(), filter, func(row *ReportRow) bool {
 		line := cmp.Or(row.Resource, row.Kind.String()) + " " + row.Outcome.String()
 		for _, review := range row.Reviews {
@@ -37,22 +38,22 @@ func TestReportJoinsReviewsDecisionsAndUses(t *testing.T) {
 		"rtu/0 approved bob:approve redeemed", "rtu/1 approved bob:approve revoked", "rtu/2 denied bob:deny",
 		"rtu/3 approved bob:approve expired", "rtu/4 approved bob:approve unused", "rtu/5 pending",
 	}
-	firstIndex := searchRecords(t, reader, Filter{Resource: "rtu/0"})[0].Index
-	for filter, expected := range map[Filter][]string{
-		{Resource: "rtu"}:                                          all,
-		{Resource: "rtu", Principal: "bob"}:                        all[:5],
-		{Resource: "rtu", Outcome: certificate.OutcomeDenied}:      all[2:3],
-		{Resource: "rtu", Outcome: certificate.OutcomePending}:     all[5:],
-		{Resource: "rtu", Range: Range{ToIndex: firstIndex + 1}}:   all[:1],
-		{Resource: "rtu", Range: Range{FromIndex: firstIndex + 1}}: slices.Concat(all[1:], all[:1]),
-		{Principal: "eve"}:                                         {"governance accepted bob:approve"},
-		{BreakGlass: true}:                                         nil,
+	firstIndex := searchRecords(t, reader, logrecord.Filter{Resource: "rtu/0"})[0].Index
+	for filter, expected := range map[logrecord.Filter][]string{
+		{Resource: "rtu"}:                                                    all,
+		{Resource: "rtu", Principal: "bob"}:                                  all[:5],
+		{Resource: "rtu", Outcome: certificate.OutcomeDenied}:                all[2:3],
+		{Resource: "rtu", Outcome: certificate.OutcomePending}:               all[5:],
+		{Resource: "rtu", Range: logrecord.Range{ToIndex: firstIndex + 1}}:   all[:1],
+		{Resource: "rtu", Range: logrecord.Range{FromIndex: firstIndex + 1}}: slices.Concat(all[1:], all[:1]),
+		{Principal: "eve"}:                                                   {"governance accepted bob:approve"},
+		{BreakGlass: true}:                                                   nil,
 	} {
 		if actual := listReport(t, reader, filter); !slices.Equal(actual, expected) {
 			t.Errorf("%+v gives %q, expected %q", filter, actual, expected)
 		}
 	}
-	require.Value(reader.Report(t.Context(), Filter{Resource: "rtu/0"}, func(row *ReportRow) bool {
+	require.Value(reader.Report(t.Context(), logrecord.Filter{Resource: "rtu/0"}, func(row *ReportRow) bool {
 		if row.PolicyDigest != sha256.Sum256([]byte(reviewPolicy)) || len(row.Uses) != 1 || row.Uses[0].Principal != "bob" || row.DecisionIndex != row.Reviews[0].Index+1 {
 			t.Errorf("row %+v", row)
 		}
@@ -67,9 +68,9 @@ func TestOpenRequestDoesNotHoldBackTheWholeReport(t *testing.T) {
 	log.openGates(20, certificate.OutcomeApproved)
 	log.commit(log.Append(time.Hour))
 	reader := newTestReader(t, log.testLog, Config{})
-	ordered := listReport(t, reader, Filter{Action: "f*"})
+	ordered := listReport(t, reader, logrecord.Filter{Action: "f*"})
 	reader.reportBacklog, reader.chunkEntryCount = 100, 1000
-	bounded := listReport(t, reader, Filter{Action: "f*"})
+	bounded := listReport(t, reader, logrecord.Filter{Action: "f*"})
 	if len(ordered) != 401 || ordered[0] != "rtu/0 pending" || !slices.Equal(bounded, append(ordered[1:], ordered[0])) {
 		t.Errorf("%d rows in log order and %d with a backlog, expected 401 with the pending one first and last", len(ordered), len(bounded))
 	}
@@ -83,7 +84,7 @@ func TestReportGivesTheUseOfTheSelectedResourcesOfAFleet(t *testing.T) {
 		t.Helper()
 		log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewUseRequest(kind, approval, resource)))
 		for pattern, expected := range expectedUses {
-			if lines := listReport(t, newTestReader(t, log.testLog, Config{}), Filter{Resource: pattern}); !slices.Equal(lines, []string{"action approved " + expected}) {
+			if lines := listReport(t, newTestReader(t, log.testLog, Config{}), logrecord.Filter{Resource: pattern}); !slices.Equal(lines, []string{"action approved " + expected}) {
 				t.Errorf("after the %s of %q, %s gives %q, expected %s", kind, resource, pattern, lines, expected)
 			}
 		}
@@ -121,12 +122,12 @@ func TestReportIncludesEarlierRequestsThatTheRangeActsOn(t *testing.T) {
 	approve(waiting)
 	log.pushFirmware("rtu/new")
 	log.commit(log.Append(time.Second))
-	selection := Range{Since: since, Until: log.Tip.Time.Time()}
+	selection := logrecord.Range{Since: since, Until: log.Tip.Time.Time()}
 	log.useApproval(certificate.RequestRedeem, lateIndex)
 
 	all := []string{"rtu/new pending", "rtu/decided approved bob:approve unused", "rtu/used approved bob:approve redeemed", "action approved partly_redeemed"}
 	reader := newTestReader(t, log.testLog, Config{})
-	for filter, expected := range map[Filter][]string{
+	for filter, expected := range map[logrecord.Filter][]string{
 		{}:                                     all,
 		{Principal: "bob"}:                     all[1:3],
 		{Resource: "rtu/used"}:                 all[2:3],
@@ -141,7 +142,7 @@ func TestReportIncludesEarlierRequestsThatTheRangeActsOn(t *testing.T) {
 		}
 	}
 	rowCount := 0
-	if require.Value(reader.Report(t.Context(), Filter{Range: selection}, func(*ReportRow) bool { rowCount++; return false })); rowCount != 1 {
+	if require.Value(reader.Report(t.Context(), logrecord.Filter{Range: selection}, func(*ReportRow) bool { rowCount++; return false })); rowCount != 1 {
 		t.Errorf("yield was called %d times although it returned false, expected 1", rowCount)
 	}
 }
@@ -153,7 +154,7 @@ func TestReportHasTheUrgentFlagAndTheDecidingReviewers(t *testing.T) {
 	log.requireDecision(certificate.OutcomePending, "ada", request)
 	log.decideRequests("bob", newReview(request, true))
 	var text string
-	require.Value(newTestReader(t, log.testLog, Config{}).Report(t.Context(), Filter{Resource: "rtu/0"}, func(row *ReportRow) bool {
+	require.Value(newTestReader(t, log.testLog, Config{}).Report(t.Context(), logrecord.Filter{Resource: "rtu/0"}, func(row *ReportRow) bool {
 		text = string(require.Value(json.Marshal(row)))
 		return true
 	}))

@@ -14,15 +14,19 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-var historyLayout = logstore.Layout{FrameBits: 3, SegmentBits: 7}
+var historyLayout = segment.Layout{FrameBits: 3, SegmentBits: 7}
 
 // serveLedger returns the members' view of local, which holds the log of h.
 func serveLedger(t *testing.T, h *ledgertest.History, local *ledger.Ledger) *testLog {
@@ -103,13 +107,13 @@ func TestEverySourceStatesWhereTheRetainedLogStarts(t *testing.T) {
 			if full := require.Value(reader.Replay(t.Context(), ReplayOptions{Full: true})); full.FirstIndex > retainedIndex || full.Root != replayed.Root {
 				t.Fatalf("the full replay starts at index %d, after the first retained entry %d", full.FirstIndex, retainedIndex)
 			}
-			require.Equal(t, "the number of records", uint64(len(searchRecords(t, reader, Filter{}))), replayed.EntryCount)
+			require.Equal(t, "the number of records", uint64(len(searchRecords(t, reader, logrecord.Filter{}))), replayed.EntryCount)
 			require.Value(reader.Prove(t.Context(), require.Value(reader.ReadEntry(t.Context(), startIndex)), startIndex))
 			_, _, stateErr := reader.ReadStateBefore(t.Context(), retainedIndex)
 			require.NoError(t, stateErr)
 			_, _, stateErr = reader.ReadState(t.Context(), chaintest.GenesisTime.Time())
 			_, entryErr := reader.ReadEntry(t.Context(), startIndex-1)
-			_, rangeErr := reader.Replay(t.Context(), ReplayOptions{Range: Range{ToIndex: 10}})
+			_, rangeErr := reader.Replay(t.Context(), ReplayOptions{Range: logrecord.Range{ToIndex: 10}})
 			for _, err := range []error{stateErr, entryErr, rangeErr} {
 				if !errors.Is(err, ErrDeleted) {
 					t.Errorf("a read of the deleted part gives %v, expected ErrDeleted", err)
@@ -145,7 +149,7 @@ func TestFullReplayRefusesToStartAfterTheExpiry(t *testing.T) {
 	t.Parallel()
 	h, _ := newDeletedHistory(t)
 	directory := exportMemberLog(t, h, "")
-	require.NoError(t, os.Remove(filepath.Join(directory, snapshotsDirectory, h.Source.Store.ListSnapshots()[0].FileName())))
+	require.NoError(t, os.Remove(filepath.Join(directory, logstore.SnapshotsDirectory, h.Source.Store.ListSnapshots()[0].FileName())))
 	if _, err := openHistorySource(t, h, directory, nil).Replay(t.Context(), ReplayOptions{Full: true}); !errors.Is(err, ErrNoSource) {
 		t.Fatalf("a full replay without the base gives %v, expected ErrNoSource", err)
 	}
@@ -156,7 +160,7 @@ func TestMirrorKeepsWhatTheCouncilDeletes(t *testing.T) {
 	h := ledgertest.NewHistory(t, testMemberCount).GrowKept(20)
 	outdated, current, cursorPath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "cursor")
 	export := func() error {
-		_, err := newHistoryReader(t, h, Config{}).Export(t.Context(), ExportOptions{Format: FormatJSONLines, Output: io.Discard, CursorPath: cursorPath})
+		_, err := newHistoryReader(t, h, Config{}).Export(t.Context(), ExportOptions{Format: export.FormatJSONLines, Output: io.Discard, CursorPath: cursorPath})
 		return err
 	}
 	require.NoError(t, export())
@@ -190,8 +194,8 @@ func TestMirrorAfterTheGenesisRepairsEachOfItsFiles(t *testing.T) {
 	require.Value(updateMirror(t.Context(), newHistoryReader(t, h, Config{}), directory, nil))
 	segments := require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(directory)))
 	for _, path := range []string{
-		filepath.Join(directory, "log-start"), filepath.Join(directory, manifestName), filepath.Join(logstore.GetSegmentsPath(directory), segments[0].FileName()),
-		getSnapshotPath(directory, h.Source.Store.ListSnapshots()[0].DigestIndex),
+		filepath.Join(directory, "log-start"), filepath.Join(directory, mirror.ManifestName), filepath.Join(logstore.GetSegmentsPath(directory), segments[0].FileName()),
+		mirror.GetSnapshotPath(directory, h.Source.Store.ListSnapshots()[0].DigestIndex),
 	} {
 		require.NoError(t, os.Remove(path))
 		require.Value(updateMirror(t.Context(), newHistoryReader(t, h, Config{}), directory, nil))
@@ -207,13 +211,13 @@ func TestParquetExportNeverDropsRowsThatTheCouncilHasDeleted(t *testing.T) {
 	h, _ := newDeletedHistory(t)
 	directory := t.TempDir()
 	for range 2 {
-		export := require.Value(newHistoryReader(t, h, Config{}).OpenParquetExport(directory, Filter{}))
+		export := require.Value(newHistoryReader(t, h, Config{}).OpenParquetExport(directory, logrecord.Filter{}))
 		require.Equal(t, "the number of rows", require.Value(export.Update(t.Context(), nil)).EntryCount, h.Chain.Tip.LogSize-h.Source.Store.GetStart().LogSize)
 		export.Close()
 		h.GrowKept(20)
 	}
 	h.RunFor(140 * ledgertest.Day).DeleteExpired(h.Source)
-	export := require.Value(newHistoryReader(t, h, Config{}).OpenParquetExport(directory, Filter{}))
+	export := require.Value(newHistoryReader(t, h, Config{}).OpenParquetExport(directory, logrecord.Filter{}))
 	defer export.Close()
 	if _, err := export.Update(t.Context(), nil); !errors.Is(err, ErrDeleted) {
 		t.Fatalf("an export that has fallen behind the retention gives %v, expected ErrDeleted", err)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -21,7 +23,7 @@ func serveForgedFrames(t *testing.T, log, forged *testLog) *Reader {
 
 func TestRetiredKeysProveNothingWhileTheTipIsTheirSeal(t *testing.T) {
 	log := newTestLog(t).grow(1000).rotateKeys()
-	_, err := serveForgedFrames(t, log, newTestLog(t).growAltered(1000, 40)).Search(t.Context(), Filter{Range: Range{ToIndex: 100}}, func(record Record) bool {
+	_, err := serveForgedFrames(t, log, newTestLog(t).growAltered(1000, 40)).Search(t.Context(), logrecord.Filter{Range: logrecord.Range{ToIndex: 100}}, func(record logrecord.Record) bool {
 		if !bytes.Equal(record.Encode(), log.Entries[record.Index]) {
 			t.Errorf("the search gave a forged entry at index %d", record.Index)
 		}
@@ -37,11 +39,11 @@ func TestRetiredKeysCannotHideEntriesBehindForgedTimes(t *testing.T) {
 	forged := newTestLog(t)
 	forged.commit(forged.Append(2 * time.Second))
 	forged.growWith(1000, func(index int, _ certificate.Timestamp) []byte { return log.Entries[index] })
-	selection := Range{Until: chaintest.GenesisTime.Add(10 * time.Second).Time()}
-	if _, err := serveForgedFrames(t, log, forged).Search(t.Context(), Filter{Range: selection}, func(Record) bool { return true }); !errors.Is(err, errRetiredForgery) {
+	selection := logrecord.Range{Until: chaintest.GenesisTime.Add(10 * time.Second).Time()}
+	if _, err := serveForgedFrames(t, log, forged).Search(t.Context(), logrecord.Filter{Range: selection}, func(logrecord.Record) bool { return true }); !errors.Is(err, errRetiredForgery) {
 		t.Errorf("error %v, expected errRetiredForgery", err)
 	}
-	if records := searchRecords(t, newTestReader(t, log, Config{}), Filter{Range: selection}); len(records) != 442 {
+	if records := searchRecords(t, newTestReader(t, log, Config{}), logrecord.Filter{Range: selection}); len(records) != 442 {
 		t.Errorf("honest members give %d records, expected 442", len(records))
 	}
 }
@@ -55,7 +57,7 @@ func forgeTimes(t *testing.T, log *testLog, logSize int) *testLog {
 
 func TestRetiredKeysCannotEndAReportEarly(t *testing.T) {
 	log := newTestLog(t).grow(1000).rotateKeys()
-	filter := Filter{Range: Range{Until: chaintest.GenesisTime.Add(20 * time.Second).Time()}}
+	filter := logrecord.Filter{Range: logrecord.Range{Until: chaintest.GenesisTime.Add(20 * time.Second).Time()}}
 	if _, err := serveForgedFrames(t, log, forgeTimes(t, log, 1000)).Report(t.Context(), filter, func(*ReportRow) bool { return true }); !errors.Is(err, errRetiredForgery) {
 		t.Errorf("error %v, expected errRetiredForgery", err)
 	}
@@ -64,7 +66,7 @@ func TestRetiredKeysCannotEndAReportEarly(t *testing.T) {
 func TestEntriesBetweenBoundsOfOneHeightAreNotSkipped(t *testing.T) {
 	log := newTestLog(t).grow(1000).rotateKeys()
 	reader, start, end := newTestReader(t, log, Config{}), position{Height: 50, LogSize: 100}, position{Height: 50, LogSize: 400}
-	_, _, executeErr := reader.executeBlocks(t.Context(), &log.Tip, start, end, nil)
+	_, _, executeErr := reader.executeBlocks(t.Context(), &log.Tip, start, end, false, nil)
 	for _, err := range []error{reader.scanBlocks(t.Context(), &log.Tip, start, end, discardBlocks, nil), executeErr} {
 		if !errors.Is(err, errRetiredForgery) {
 			t.Errorf("error %v, expected errRetiredForgery", err)
@@ -77,7 +79,7 @@ func TestCursorWithAForgedHeaderResumesFromHonestMembers(t *testing.T) {
 	runBoth := func(reader *Reader, name string) (*ReplayResult, string, error) {
 		path := filepath.Join(directory, name)
 		result, replayErr := reader.Replay(t.Context(), ReplayOptions{CursorPath: path + ".replay"})
-		_, exportErr := reader.Export(t.Context(), ExportOptions{Format: FormatCSV, OutputPath: path, CursorPath: path + ".cursor"})
+		_, exportErr := reader.Export(t.Context(), ExportOptions{Format: export.FormatCSV, OutputPath: path, CursorPath: path + ".cursor"})
 		return result, string(require.Value(os.ReadFile(path))), errors.Join(replayErr, exportErr)
 	}
 	if _, output, err := runBoth(serveForgedFrames(t, log, forgeTimes(t, log, 1000)), "resumed"); err == nil || strings.Count(output, "\n") < 200 {

@@ -6,11 +6,11 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 func serveRequest(handler http.Handler, path, principal string) *httptest.ResponseRecorder {
-	request, response := httptest.NewRequest(http.MethodGet, logstore.RoutePrefix+path, nil), httptest.NewRecorder()
+	request, response := httptest.NewRequest(http.MethodGet, segment.RoutePrefix+path, nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", principal)
 	handler.ServeHTTP(response, request)
 	return response
@@ -54,7 +54,7 @@ func TestEndpoints(t *testing.T) {
 		}
 	}
 	response := serveRequest(handler, "tile/entries/001.p/44", "")
-	if !bytes.Equal(response.Body.Bytes(), logstore.EncodeBundle(log.Entries[256:])) || response.Header().Get("Cache-Control") != "private, max-age=31536000, immutable" {
+	if !bytes.Equal(response.Body.Bytes(), segment.EncodeBundle(log.Entries[256:])) || response.Header().Get("Cache-Control") != "private, max-age=31536000, immutable" {
 		t.Errorf("partial bundle has %d bytes and headers %v", response.Body.Len(), response.Header())
 	}
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -31,44 +29,6 @@ var ErrFork = errors.New("the log has forked")
 
 // errRetiredForgery is no proof of a fork: retired keys may have leaked.
 var errRetiredForgery = errors.New("a source served headers that retired keys certified and that are not in the log; use another source")
-
-// Range selects entries by index and block time. The zero value selects all.
-type Range struct {
-	// FromIndex is inclusive. ToIndex is exclusive, and 0 means no limit.
-	FromIndex uint64 `json:"from,omitzero"`
-	ToIndex   uint64 `json:"to,omitzero"`
-	// Since is inclusive. Until is exclusive, and the zero time means no limit.
-	Since time.Time `json:"since,omitzero"`
-	Until time.Time `json:"until,omitzero"`
-}
-
-// isStartedBy reports whether the range starts before entry logSize, and at or before blockTime.
-func (s Range) isStartedBy(logSize uint64, blockTime certificate.Timestamp) bool {
-	return (s.FromIndex == 0 || logSize > s.FromIndex) && !blockTime.Time().Before(s.Since)
-}
-
-// isEndedBy reports whether the range ends at or before index or blockTime.
-func (s Range) isEndedBy(index uint64, blockTime certificate.Timestamp) bool {
-	return s.ToIndex != 0 && index >= s.ToIndex || !s.Until.IsZero() && !blockTime.Time().Before(s.Until)
-}
-
-func (s Range) contains(index uint64, blockTime certificate.Timestamp) bool {
-	return s.isStartedBy(index+1, blockTime) && !s.isEndedBy(index, blockTime)
-}
-
-// selectEntries yields the entries of blocks whose indexes are in the range.
-func (s Range) selectEntries(blocks []*certificate.Block) iter.Seq2[uint64, []byte] {
-	return func(yield func(uint64, []byte) bool) {
-		for _, block := range blocks {
-			for i, entry := range block.Entries {
-				index := block.FirstIndex() + uint64(i)
-				if index >= s.FromIndex && (s.ToIndex == 0 || index < s.ToIndex) && !yield(index, entry) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // position is a boundary between blocks from which a scan can resume.
 type position struct {

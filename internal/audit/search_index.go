@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -23,7 +25,7 @@ import (
 const minIndexedSegmentCount = 2
 
 // newIndexQuery returns the query that selects every match of f, or nil if there is none.
-func (f *Filter) newIndexQuery() searchindex.Query {
+func newIndexQuery(f *logrecord.Filter) searchindex.Query {
 	if f.Principal != "" {
 		return searchindex.NewPrincipalQuery(f.Principal)
 	}
@@ -38,8 +40,8 @@ func (f *Filter) newIndexQuery() searchindex.Query {
 }
 
 // newReadMode selects the entries that a linker needs for the matches of f.
-func (f *Filter) newReadMode() readMode {
-	return readMode{selectEntry: f.newSelector(), query: f.newIndexQuery()}
+func newReadMode(f *logrecord.Filter) readMode {
+	return readMode{selectEntry: f.NewSelector(), query: newIndexQuery(f)}
 }
 
 // indexedSegment is a segment whose search index the log has certified.
@@ -116,17 +118,17 @@ func (r *Reader) readIndexedChunk(ctx context.Context, segment indexedSegment, m
 	return result
 }
 
-func (r *Reader) readIndexedChunkFrom(ctx context.Context, source logSource, segment indexedSegment, mode readMode) (*chunk, error) {
-	answer, err := source.fetchAnswer(ctx, segment.startHeight, mode.query)
+func (r *Reader) readIndexedChunkFrom(ctx context.Context, source logSource, indexed indexedSegment, mode readMode) (*chunk, error) {
+	answer, err := source.fetchAnswer(ctx, indexed.startHeight, mode.query)
 	var verified *searchindex.Result
 	if err == nil {
-		verified, err = searchindex.VerifyAnswer(answer, segment.root, mode.query)
+		verified, err = searchindex.VerifyAnswer(answer, indexed.root, mode.query)
 	}
 	switch {
 	case errors.Is(err, searchindex.ErrDense):
 		return nil, nil
-	case errors.Is(err, logstore.ErrDamaged):
-		r.config.OnWarning(fmt.Errorf("%s gave a wrong answer to a query for the segment at height %d, which is not used: %w", source, segment.startHeight, err))
+	case errors.Is(err, segment.ErrDamaged):
+		r.config.OnWarning(fmt.Errorf("%s gave a wrong answer to a query for the segment at height %d, which is not used: %w", source, indexed.startHeight, err))
 		return nil, err
 	case err != nil:
 		return nil, err
@@ -164,10 +166,10 @@ func (s *Source) fetchAnswer(ctx context.Context, height uint64, query searchind
 func (m *Mirror) KeepSearchIndex() { m.keepsSearchIndex = true }
 
 // listUnindexedSegments removes the damaged files if all files are being checked.
-func (m *Mirror) listUnindexedSegments(directory *searchindex.Directory) ([]logstore.SegmentRange, error) {
+func (m *Mirror) listUnindexedSegments(directory *searchindex.Directory) ([]segment.SegmentRange, error) {
 	stored, listErr := directory.List()
 	segments, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
-	return slices.DeleteFunc(segments, func(segment logstore.SegmentRange) bool {
+	return slices.DeleteFunc(segments, func(segment segment.SegmentRange) bool {
 		height := segment.Start.BlockCount
 		if !stored[height] || !m.checksAllFiles {
 			return stored[height] || m.unindexable[height]

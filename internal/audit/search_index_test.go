@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
@@ -75,10 +76,10 @@ func newIndexedHistory(t *testing.T) (h *ledgertest.History, handler http.Handle
 }
 
 // encodeMatches returns the result of a search and, for a resource, of a report.
-func encodeMatches(t *testing.T, reader *Reader, filter Filter) string {
+func encodeMatches(t *testing.T, reader *Reader, filter logrecord.Filter) string {
 	t.Helper()
 	var output bytes.Buffer
-	require.Value(reader.Search(t.Context(), filter, func(record Record) bool {
+	require.Value(reader.Search(t.Context(), filter, func(record logrecord.Record) bool {
 		fmt.Fprintf(&output, "%d %s %s\n", record.Index, codec.EncodeJSON(record.Subject), codec.EncodeJSON(record.Changes))
 		return true
 	}))
@@ -102,16 +103,16 @@ func TestIndexedSearchEqualsAScan(t *testing.T) {
 	mirror.KeepSearchIndex()
 	require.Value(mirror.Update(t.Context(), nil))
 	local := openHistorySource(t, h, mirrorPath, reportWarning)
-	for _, filter := range []Filter{
+	for _, filter := range []logrecord.Filter{
 		{Principal: "admin"}, {Principal: "reviewer"}, {Principal: "nobody"}, {Principal: "reviewer", Resource: "site1", Outcome: certificate.OutcomeDenied},
 		{Resource: "site0"}, {Resource: "site1/bay2"}, {Resource: "site2/bay0/1"}, {Resource: "site3/bay1/2/part"}, {Resource: "other/site1"}, {Resource: "floodgate/1"},
-		{Resource: "site3/*/1"}, {Resource: "site2/bay[01]"}, {Resource: "site1/bay1", Range: Range{FromIndex: 200, ToIndex: 800}},
+		{Resource: "site3/*/1"}, {Resource: "site2/bay[01]"}, {Resource: "site1/bay1", Range: logrecord.Range{FromIndex: 200, ToIndex: 800}},
 	} {
 		t.Run(fmt.Sprint(filter.Principal, ":", filter.Resource), func(t *testing.T) {
 			t.Parallel()
 			expected := encodeMatches(t, scanning, filter)
 			require.Equal(t, "whether anything matches", expected != "", filter.Principal != "nobody")
-			require.Equal(t, "whether the filter has a query", filter.newIndexQuery() != nil, true)
+			require.Equal(t, "whether the filter has a query", newIndexQuery(&filter) != nil, true)
 			require.Equal(t, "the members' matches", encodeMatches(t, indexed, filter), expected)
 			require.Equal(t, "the mirror's matches", encodeMatches(t, local, filter), expected)
 		})
@@ -133,13 +134,13 @@ func TestIndexedSearchReadsNoFrameOfACertifiedSegment(t *testing.T) {
 		honest.ServeHTTP(w, r)
 	}), honest)
 	reader := newHistoryReader(t, h, Config{}, handler, handler, handler, handler)
-	require.Equal(t, "the number of matches", len(searchRecords(t, reader, Filter{Resource: "floodgate/2"})), 1)
+	require.Equal(t, "the number of matches", len(searchRecords(t, reader, logrecord.Filter{Resource: "floodgate/2"})), 1)
 }
 
 func TestNoMemberCanHideAMatchFromAnIndexedSearch(t *testing.T) {
 	t.Parallel()
 	h, honest := newIndexedHistory(t)
-	filter := Filter{Resource: "site1/bay2"}
+	filter := logrecord.Filter{Resource: "site1/bay2"}
 	expected := encodeMatches(t, newHistoryReader(t, h, Config{}), filter)
 	alterAnswer := func(alter func(answer []byte) []byte) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
@@ -174,7 +175,7 @@ func TestNoMemberCanHideAMatchFromAnIndexedSearch(t *testing.T) {
 func TestMirrorRebuildsADamagedSearchIndex(t *testing.T) {
 	t.Parallel()
 	h, _ := newIndexedHistory(t)
-	reader, mirrorPath, filter := newHistoryReader(t, h, Config{}), t.TempDir(), Filter{Resource: "site1"}
+	reader, mirrorPath, filter := newHistoryReader(t, h, Config{}), t.TempDir(), logrecord.Filter{Resource: "site1"}
 	mirror := require.Value(reader.OpenMirror(mirrorPath))
 	defer mirror.Close()
 	mirror.KeepSearchIndex()

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
@@ -65,7 +66,7 @@ type ShardReport struct {
 	Version int `json:"version"`
 	Shard
 	CouncilID certificate.Hash `json:"council_id"`
-	Range     Range            `json:"range,omitzero"`
+	Range     logrecord.Range  `json:"range,omitzero"`
 	Start     ShardBoundary    `json:"start"`
 	End       ShardBoundary    `json:"end"`
 	// LastHeader is the encoded header before End. A shard without blocks has none.
@@ -92,8 +93,8 @@ func (s Shard) computeBoundary(shardCount, first, end uint64, isEndFixed bool) u
 }
 
 // findShardBounds narrows start and end, which bound selection, to shard.
-func (r *Reader) findShardBounds(ctx context.Context, tip *certificate.Header, selection Range, shard Shard, start, end position) (shardStart, shardEnd position, err error) {
-	isEndFixed := selection.isEndedBy(tip.LogSize, tip.Time)
+func (r *Reader) findShardBounds(ctx context.Context, tip *certificate.Header, selection logrecord.Range, shard Shard, start, end position) (shardStart, shardEnd position, err error) {
+	isEndFixed := selection.IsEndedBy(tip.LogSize, tip.Time)
 	findBoundary := func(shardCount uint64) (position, error) {
 		index := shard.computeBoundary(shardCount, start.LogSize, end.LogSize, isEndFixed)
 		switch {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
@@ -48,7 +49,7 @@ func TestShardsTogetherEqualOneReplay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reader, logSize := newHistoryReader(t, h, Config{}), h.Chain.Tip.LogSize
-			for _, options := range []ReplayOptions{{Full: true}, {}, {Full: true, Range: Range{FromIndex: logSize / 2, ToIndex: logSize - 1}}} {
+			for _, options := range []ReplayOptions{{Full: true}, {}, {Full: true, Range: logrecord.Range{FromIndex: logSize / 2, ToIndex: logSize - 1}}} {
 				whole, shards := require.Value(reader.Replay(t.Context(), options)), replayShards(t, reader, options, 7)
 				slices.Reverse(shards)
 				joined := require.Value(joinResults(shards...)).ReplayResult

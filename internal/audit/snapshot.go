@@ -13,9 +13,11 @@ import (
 	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -26,7 +28,7 @@ const (
 	maxSnapshotAge = 2
 )
 
-var errNoSnapshot = fmt.Errorf("no usable snapshot: %w", logstore.ErrUnavailable)
+var errNoSnapshot = fmt.Errorf("no usable snapshot: %w", segment.ErrUnavailable)
 
 // snapshotQuery selects the last snapshot whose digest entry is before index or, with isForward, the first from index on.
 type snapshotQuery struct {
@@ -67,7 +69,7 @@ func (r *Reader) findSnapshotIn(ctx context.Context, tip *certificate.Header, so
 	for attemptCount := 0; attemptCount < maxSnapshotAttemptCount || r.config.Source != nil; attemptCount++ {
 		digestIndex, data, err := source.fetchSnapshot(ctx, query)
 		_, isFault := errors.AsType[*Fault](err)
-		if errors.Is(err, logstore.ErrUnavailable) || err == nil && (!query.admits(digestIndex) || digestIndex >= tip.LogSize) {
+		if errors.Is(err, segment.ErrUnavailable) || err == nil && (!query.admits(digestIndex) || digestIndex >= tip.LogSize) {
 			break
 		}
 		var snapshot *verifiedSnapshot
@@ -160,7 +162,7 @@ func (r *Reader) findBase(ctx context.Context, tip *certificate.Header, start lo
 // If the genesis is deleted, it may also return the base, whose LogSize is then at most logSize.
 func (r *Reader) findSnapshotBefore(ctx context.Context, tip *certificate.Header, logSize uint64) (*verifiedSnapshot, error) {
 	start, err := r.findStart(ctx, tip)
-	interval := uint64(1) << r.layout.SnapshotIntervalBits()
+	interval := uint64(1) << logstore.GetSnapshotIntervalBits(r.layout)
 	if err != nil || r.config.Source == nil && start.Height == 0 && logSize < interval/4 { // a replay from the genesis is as fast
 		return nil, err
 	}
@@ -216,14 +218,14 @@ func (v *sourceVersion) listSnapshots(directory string) (snapshots logstore.Kept
 	if len(snapshots) > 0 {
 		return snapshots
 	}
-	names, _ := disk.OS{}.List(filepath.Join(directory, snapshotsDirectory)) // without them, a replay starts earlier
+	names, _ := disk.OS{}.List(filepath.Join(directory, logstore.SnapshotsDirectory)) // without them, a replay starts earlier
 	return logstore.ParseSnapshotNames(names)
 }
 
-// readSnapshot returns one of listSnapshots, or a *logstore.CopyError.
+// ReadSnapshot returns one of listSnapshots, or a *logstore.CopyError.
 func (v *sourceVersion) readSnapshot(directory string, kept logstore.KeptSnapshot) ([]byte, error) {
 	if len(v.manifest.Snapshots) > 0 {
-		return readSnapshot(directory, kept.DigestIndex, kept.Digest)
+		return mirror.ReadSnapshot(directory, kept.DigestIndex, kept.Digest)
 	}
 	data, err := logstore.ReadSnapshotFile(disk.OS{}, directory, kept)
 	if err != nil {

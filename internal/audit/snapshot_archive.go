@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 // archivedSnapshotTimeout bounds the search in an archive, whose listing may be endless.
@@ -36,6 +37,6 @@ func (r *Reader) findArchivedSnapshot(ctx context.Context, tip *certificate.Head
 	}
 	ctx, cancel := context.WithTimeout(ctx, archivedSnapshotTimeout)
 	defer cancel()
-	snapshot, _ := r.findSnapshotIn(ctx, tip, archivedSnapshots{bucket, maxSnapshotAge << r.layout.SnapshotIntervalBits()}, query) // it warns of a wrong one
+	snapshot, _ := r.findSnapshotIn(ctx, tip, archivedSnapshots{bucket, maxSnapshotAge << logstore.GetSnapshotIntervalBits(r.layout)}, query) // it warns of a wrong one
 	return snapshot
 }

@@ -17,8 +17,10 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // errNoCheckpoint means that a Source has only QCs, or a checkpoint of retired keys.
@@ -29,7 +31,9 @@ var errNoCheckpoint = errors.New("it has no checkpoint of the latest membership"
 type Source struct {
 	path   string
 	pinned *certificate.Council
-	layout logstore.Layout
+	layout segment.Layout
+	// archive, if not nil, has the segments that a member has evicted.
+	archive logstore.Source
 	// current is replaced only between the scans of a Reader.
 	current atomic.Pointer[sourceVersion]
 }
@@ -39,7 +43,7 @@ type sourceVersion struct {
 	*logstore.Copy
 	council *certificate.Council
 	// manifest is empty unless the source is a mirror.
-	manifest *manifest
+	manifest *mirror.Manifest
 	tip      certificate.CertifiedHeader
 	// checkpoint is nil unless the source is a member's log.
 	checkpoint *memberCheckpoint
@@ -57,15 +61,15 @@ type sourceVersion struct {
 // OpenSource opens the directory at path. council is the trust root. A changed,
 // missing or truncated file gives a *Fault, here or when it is read.
 func OpenSource(path string, council *certificate.Council) (*Source, error) {
-	return openSource(path, council, logstore.DefaultLayout)
+	return openSource(path, council, segment.DefaultLayout)
 }
 
 // OpenSourceWithLayout is OpenSource for a log that the lab has written with small segments.
-func OpenSourceWithLayout(path string, council *certificate.Council, layout logstore.Layout) (*Source, error) {
+func OpenSourceWithLayout(path string, council *certificate.Council, layout segment.Layout) (*Source, error) {
 	return openSource(path, council, layout)
 }
 
-func openSource(path string, council *certificate.Council, layout logstore.Layout) (*Source, error) {
+func openSource(path string, council *certificate.Council, layout segment.Layout) (*Source, error) {
 	// The objects of an archive are under the council's ID.
 	if info, err := os.Stat(filepath.Join(path, council.ID().String())); err == nil && info.IsDir() {
 		path = filepath.Join(path, council.ID().String())
@@ -90,11 +94,11 @@ func (s *Source) refresh() error {
 	if previous != nil && info.ModTime().Equal(previous.modifiedAt) {
 		return nil
 	}
-	next := &sourceVersion{council: s.pinned, manifest: new(manifest), modifiedAt: info.ModTime()}
+	next := &sourceVersion{council: s.pinned, manifest: new(mirror.Manifest), modifiedAt: info.ModTime()}
 	switch {
 	case isMemberLog(s.path):
 		err = s.openMemberLog(next)
-	case isMirror(s.path):
+	case mirror.IsMirror(s.path):
 		err = s.openMirror(next)
 	default:
 		next.Copy, err = logstore.OpenArchiveCopy(s.path, s.pinned.ID())
@@ -102,6 +106,7 @@ func (s *Source) refresh() error {
 	if err != nil {
 		return s.convertError(err)
 	}
+	next.SetArchive(s.archive, next.council.VerifyQC)
 	next.startHeight = s.findStartHeight(next)
 	next.getSnapshots = sync.OnceValue(func() logstore.KeptSnapshots { return next.listSnapshots(s.path) })
 	if err := next.selectTip(); err != nil {
@@ -117,32 +122,32 @@ func (s *Source) refresh() error {
 // findStartHeight never takes the first file of a mirror for its start, since a mirror may keep what the council has deleted.
 func (s *Source) findStartHeight(version *sourceVersion) uint64 {
 	stored, _ := logstore.ReadCopyStart(s.path, s.pinned.ID())
-	if isMemberLog(s.path) || !isMirror(s.path) {
+	if isMemberLog(s.path) || !mirror.IsMirror(s.path) {
 		return cmp.Or(stored.BlockCount, version.GetFirstPosition().BlockCount)
 	}
 	return max(stored.BlockCount, version.manifest.StartHeight)
 }
 
 func (s *Source) openMirror(version *sourceVersion) error {
-	loaded, err := loadManifest(s.path, s.pinned)
+	loaded, err := mirror.LoadManifest(s.path, s.pinned)
 	switch {
-	case errors.Is(err, errForeignMirror):
+	case errors.Is(err, mirror.ErrForeignMirror):
 		return err
 	case err != nil:
-		return s.openMirrorPrefix(version, s.convertError(s.openCopy(version, nil, manifestName, err)))
+		return s.openMirrorPrefix(version, s.convertError(s.openCopy(version, nil, mirror.ManifestName, err)))
 	case loaded.Tail == nil:
 		return s.openMirrorPrefix(version, fmt.Errorf("the first `bulwark audit mirror` of %s has not finished; run it again", s.path))
 	}
 	version.manifest = loaded
 	// An update records a transition before it has copied the blocks up to it.
 	isBeyondTail := func(transition certificate.Transition) bool {
-		return transition.Header.Height > loaded.tail.Last.Height
+		return transition.Header.Height > loaded.LastFrame.Last.Height
 	}
-	version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.council.Transitions()), isBeyondTail)...)
+	version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.TrustRoot.Transitions()), isBeyondTail)...)
 	if err != nil {
 		return err
 	}
-	return s.openCopy(version, loaded.tail, manifestName, nil)
+	return s.openCopy(version, loaded.LastFrame, mirror.ManifestName, nil)
 }
 
 // openMirrorPrefix opens a mirror up to its last certified frame. endErr says why its manifest gives no tail.
@@ -152,7 +157,7 @@ func (s *Source) openMirrorPrefix(version *sourceVersion, endErr error) error {
 		return endErr
 	}
 	version.endErr, version.caveat = endErr, endErr
-	return s.openCopy(version, last, manifestName, nil)
+	return s.openCopy(version, last, mirror.ManifestName, nil)
 }
 
 // isMemberLog reports whether directory is a member's log. That has segments too.
@@ -161,21 +166,24 @@ func isMemberLog(directory string) bool {
 		_, err := os.Lstat(path)
 		return err == nil
 	}
-	return isPresent(logstore.GetTailPath(directory)) || isPresent(logstore.GetSealsPath(directory)) && !isPresent(filepath.Join(directory, manifestName))
+	return isPresent(logstore.GetTailPath(directory)) || isPresent(logstore.GetSealsPath(directory)) && !isPresent(filepath.Join(directory, mirror.ManifestName))
 }
 
 // openMemberLog needs no state, so it also reads a member that can authorize no auditor.
 func (s *Source) openMemberLog(version *sourceVersion) error {
 	// A running member stores its tail before its checkpoint, so they are read in the reverse order.
 	version.checkpoint = readMemberCheckpoint(s.path)
-	var tail *logstore.Frame
+	var tail *segment.Frame
 	path := logstore.GetTailPath(s.path)
-	data, err := codec.ReadFile(path, logstore.MaxFrameSize)
+	data, err := codec.ReadFile(path, segment.MaxFrameSize)
 	if err == nil {
-		tail, err = parseTail(data)
+		tail, err = mirror.ParseTail(data)
 	}
 	if err != nil {
 		if tail = logstore.FindLastCertifiedFrame(s.path, s.pinned.ID(), version.council.VerifyQC); tail == nil {
+			if errors.Is(err, mirror.ErrOnlyGenesis) {
+				return fmt.Errorf("%s: %w", s.path, err)
+			}
 			return s.openCopy(version, nil, path, err)
 		}
 		version.caveat = fmt.Errorf("any entries from index %d on are missing, because %s is unusable: %w", tail.Certified.Header.LogSize, path, err)
@@ -183,20 +191,8 @@ func (s *Source) openMemberLog(version *sourceVersion) error {
 	return s.openCopy(version, tail, path, nil)
 }
 
-// parseTail returns a frame with a QC, or nil.
-func parseTail(data []byte) (*logstore.Frame, error) {
-	tail, err := logstore.ParseFrame(data)
-	if err != nil {
-		return nil, err
-	}
-	if tail.Certified == nil {
-		return nil, errors.New("its last frame has no QC")
-	}
-	return tail, nil
-}
-
 // openCopy opens the files before tail. If tail is nil, it reports tailErr for the file tailName.
-func (s *Source) openCopy(version *sourceVersion, tail *logstore.Frame, tailName string, tailErr error) (err error) {
+func (s *Source) openCopy(version *sourceVersion, tail *segment.Frame, tailName string, tailErr error) (err error) {
 	version.Copy, err = logstore.OpenCopy(s.path, s.pinned.ID(), s.layout, tail, version.council.VerifyQC)
 	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage && tailErr != nil {
 		damage.Name, damage.Err = tailName, tailErr
@@ -223,6 +219,13 @@ func (v *sourceVersion) selectTip() error {
 	return v.caveat
 }
 
+// SetArchive makes a member's log read its evicted segments from archive. Call it before the first read.
+func (s *Source) SetArchive(archive logstore.Source) {
+	version := s.current.Load()
+	s.archive = archive
+	version.SetArchive(archive, version.council.VerifyQC)
+}
+
 // Council returns the trust root, with the transitions in the source.
 func (s *Source) Council() *certificate.Council { return s.current.Load().council }
 
@@ -236,6 +239,9 @@ func (s *Source) String() string { return s.path }
 
 // convertError returns a *Fault for damage, unless a running member has deleted the file since its log was opened.
 func (s *Source) convertError(err error) error {
+	if errors.Is(err, logstore.ErrNoArchive) || errors.Is(err, logstore.ErrArchiveFailed) {
+		return fmt.Errorf("%w: %w; --archive must name the member's archive", ErrNoSource, err)
+	}
 	damage, isDamage := errors.AsType[*logstore.CopyError](err)
 	if !isDamage {
 		return err
@@ -274,9 +280,9 @@ func (s *Source) fetchNote(context.Context) ([]byte, error) {
 }
 
 func (s *Source) fetchTile(_ context.Context, tile tlog.Tile) ([]byte, error) {
-	start := uint64(tile.N) * logstore.TileWidth
-	hashes, err := s.current.Load().ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
-	return logstore.EncodeHashTile(hashes), s.convertError(err)
+	start := uint64(tile.N) * segment.TileWidth
+	hashes, err := s.current.Load().ReadHashes(tile.L*segment.TileHeight, start, start+uint64(tile.W))
+	return segment.EncodeHashTile(hashes), s.convertError(err)
 }
 
 // newFileVerifier returns a function that checks the bytes that a scan of a chunk does not read: the indexes
@@ -296,7 +302,7 @@ func (s *Source) newFileVerifier() func(context.Context, *chunk) error {
 		}
 		for ; len(snapshotIndexes) > 0 && snapshotIndexes[0] < next.last.LogSize; snapshotIndexes = snapshotIndexes[1:] {
 			if index := snapshotIndexes[0]; index >= next.start.LogSize {
-				if _, err := readSnapshot(s.path, index, version.manifest.Snapshots[index]); err != nil {
+				if _, err := mirror.ReadSnapshot(s.path, index, version.manifest.Snapshots[index]); err != nil {
 					return s.convertError(err)
 				}
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -30,6 +31,27 @@ func TestMemberLogExportsTilesUpToItsCheckpoint(t *testing.T) {
 			t.Errorf("source %s: checkpoint %v and error %v, expected 300 entries", directory, exported, err)
 		}
 	}
+}
+
+func TestMemberLogReadsItsEvictedSegmentsFromTheArchive(t *testing.T) {
+	dataPath := t.TempDir()
+	logPath := filepath.Join(dataPath, "log")
+	log, archived := newTestLog(t).openOnDisk(logPath).grow(2500), newTestLog(t).grow(2500).store
+	require.NoError(t, os.WriteFile(filepath.Join(dataPath, checkpoint.FileName), log.Cosign(), 0o600))
+	log.store.SetArchive(archived, log.Council.VerifyQC)
+	for _, sealed := range log.store.ListSealed()[:2] {
+		require.NoError(t, log.store.Evict(t.Context(), sealed.SegmentRange, ledgertest.NewArchivedCopy(archived)))
+	}
+	if _, err := exportSourceTiles(t, logPath, log); !errors.Is(err, ErrNoSource) || !strings.Contains(err.Error(), "is evicted") {
+		t.Errorf("without the archive the error is %v, expected ErrNoSource for an evicted segment", err)
+	}
+
+	reader := require.Value(newSourceReader(t, logPath, log.Council, nil))
+	reader.config.Source.SetArchive(archived)
+	checkWholeReplay(t, reader, log, ReplayOptions{})
+	export := require.Value(reader.OpenTileExport(t.TempDir()))
+	defer export.Close()
+	require.Equal(t, "the number of exported entries", require.Value(export.Update(t.Context(), nil)).LogSize, log.Tip.LogSize)
 }
 
 func TestUnusableMemberCheckpointFailsOnlyTheTileExport(t *testing.T) {

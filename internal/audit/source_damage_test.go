@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -62,8 +63,8 @@ func TestSourceWithoutASegmentServesTheOthers(t *testing.T) {
 func TestLogDirectoryOfAMemberIsASource(t *testing.T) {
 	directory := t.TempDir()
 	log := newTestLog(t).openOnDisk(directory)
-	if _, err := newSourceReader(t, directory, log.Council, nil); err == nil {
-		t.Error("opened a log without a QC")
+	if _, err := newSourceReader(t, directory, log.Council, nil); !errors.Is(err, mirror.ErrOnlyGenesis) {
+		t.Errorf("a log without a QC gave the error %v, expected ErrOnlyGenesis", err)
 	}
 	log.grow(1000)
 	checkWholeReplay(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, ReplayOptions{})

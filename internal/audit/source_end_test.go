@@ -8,13 +8,15 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestMirrorWithoutManifestFailsOnlyReadsOfItsEnd(t *testing.T) {
 	log := newTestLog(t).grow(600).rotateKeys().grow(1400)
 	directory := newMirror(t, log)
-	path := filepath.Join(directory, manifestName)
+	path := filepath.Join(directory, mirror.ManifestName)
 	original := require.Value(os.ReadFile(path))
 	for kind, damage := range fileDamage {
 		require.NoError(t, errors.Join(os.WriteFile(path, original, 0o600), damage(path, len(original))))
@@ -28,11 +30,11 @@ func TestMirrorWithoutManifestFailsOnlyReadsOfItsEnd(t *testing.T) {
 			require.NoError(t, certificate.NewVerifier(log.Council).Verify(require.Value(certificate.ParseCertificate(proof.Encoded))))
 		}
 		if warnings.takeText() == "" {
-			t.Errorf("%s: no warning of the unusable %s", kind, manifestName)
+			t.Errorf("%s: no warning of the unusable %s", kind, mirror.ManifestName)
 		}
 		failures := map[string]error{}
-		_, failures["search"] = reader.Search(t.Context(), Filter{Range: Range{ToIndex: 1400}}, func(Record) bool { return true })
-		_, failures["report"] = reader.Report(t.Context(), Filter{Range: Range{ToIndex: 100}}, func(*ReportRow) bool { return true })
+		_, failures["search"] = reader.Search(t.Context(), logrecord.Filter{Range: logrecord.Range{ToIndex: 1400}}, func(logrecord.Record) bool { return true })
+		_, failures["report"] = reader.Report(t.Context(), logrecord.Filter{Range: logrecord.Range{ToIndex: 100}}, func(*ReportRow) bool { return true })
 		_, failures["prove"] = reader.Prove(t.Context(), log.Entries[1399], 1399)
 		_, _, failures["monitor"] = reader.Monitor(t.Context(), filepath.Join(t.TempDir(), "state"))
 		_, failures["tiles"] = exportTiles(t.Context(), reader, t.TempDir(), nil)

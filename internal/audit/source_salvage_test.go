@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -56,7 +57,7 @@ func TestMirrorGrowsPastALostActiveFrame(t *testing.T) {
 		}
 		require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
 		require.Equal(t, "the files are those of a new mirror", maps.Equal(readLogFiles(t, directory), readLogFiles(t, newMirror(t, log))), true)
-		require.Equal(t, "the number of preserved files", len(require.Value(logstore.ListDamagedSuffixes(directory))), 0)
+		require.Equal(t, "the number of preserved files", len(require.Value(mirror.ListDamagedSuffixes(directory))), 0)
 	}
 }
 

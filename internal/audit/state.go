@@ -1,18 +1,21 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // ReadState returns the state after the last block at or before at, or at the
 // tip if at is zero. It starts from the nearest snapshot of its source.
 func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory, Coverage, error) {
-	var selection Range
+	var selection logrecord.Range
 	if !at.IsZero() {
 		if genesisTime := r.config.Council().Genesis().Time.Time(); at.Before(genesisTime) {
 			return nil, Coverage{}, fmt.Errorf("the council did not exist at %s: its genesis is from %s", at.Format(time.RFC3339Nano), genesisTime.Format(time.RFC3339Nano))
@@ -25,11 +28,11 @@ func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory,
 // ReadStateBefore returns the state in which the entry at index was decided. A change
 // takes effect within its block, so no time selects that state.
 func (r *Reader) ReadStateBefore(ctx context.Context, index uint64) (*state.Directory, Coverage, error) {
-	return r.readState(ctx, Range{ToIndex: index + 1})
+	return r.readState(ctx, logrecord.Range{ToIndex: index + 1})
 }
 
 // readState returns the state at selection.Until, or before the last entry below selection.ToIndex.
-func (r *Reader) readState(ctx context.Context, selection Range) (*state.Directory, Coverage, error) {
+func (r *Reader) readState(ctx context.Context, selection logrecord.Range) (*state.Directory, Coverage, error) {
 	tip, err := r.fetchTipForRange(ctx, selection)
 	if err != nil {
 		return nil, Coverage{}, err
@@ -84,7 +87,7 @@ func (b *stateBuilder) truncateBlock(block *certificate.Block) *certificate.Bloc
 	if b.endIndex == 0 || block.LogSize <= b.endIndex {
 		return block
 	}
-	truncated, logSize := *block, max(b.endIndex, block.FirstIndex()+countInheritanceEntries(block))
+	truncated, logSize := *block, max(b.endIndex, block.FirstIndex()+logrecord.CountInheritanceEntries(block))
 	truncated.Entries, truncated.LogSize, truncated.Sealed = block.Entries[:logSize-block.FirstIndex()], logSize, false
 	return &truncated
 }
@@ -117,6 +120,25 @@ func (r *Reader) restoreSnapshot(ctx context.Context, tip *certificate.Header, b
 	if err != nil {
 		return position{}, err
 	}
-	start, _, err := r.findBounds(ctx, tip, Range{FromIndex: snapshot.FirstNeededIndex})
+	start, _, err := r.findBounds(ctx, tip, logrecord.Range{FromIndex: snapshot.FirstNeededIndex})
 	return start, err
+}
+
+// finishLoading applies the inherited parts from start on, if builder lacks any. A successor decides
+// nothing before it has them all, so its state at an earlier time is the whole inherited state.
+func (r *Reader) finishLoading(ctx context.Context, tip *certificate.Header, builder *stateBuilder, start position) error {
+	if !builder.machine.Directory().IsLoading() {
+		return nil
+	}
+	builder.onBlock = func(*certificate.Block) error {
+		if builder.machine.Directory().IsLoading() {
+			return nil
+		}
+		return errScanStopped
+	}
+	err := r.applyRange(ctx, tip, builder, start, getPositionAfter(tip))
+	if errors.Is(err, errScanStopped) {
+		return nil
+	}
+	return cmp.Or(err, builder.machine.Directory().CheckLoaded())
 }

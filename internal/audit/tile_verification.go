@@ -5,14 +5,15 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // verifiedTiles supplies the tiles of one update of an export, authenticated against tree. A source that
 // has lost one frame refuses a whole tile, which a resumed export can compute from its own files.
 type verifiedTiles struct {
 	reader    *Reader
-	directory tileDirectory
+	directory export.TileDirectory
 	tree      tlog.Tree
 	// exportedSize is the log size of the previous update.
 	exportedSize uint64
@@ -20,7 +21,7 @@ type verifiedTiles struct {
 	usesDirectory bool
 }
 
-func newVerifiedTiles(reader *Reader, directory tileDirectory, tree tlog.Tree, exportedSize uint64) *verifiedTiles {
+func newVerifiedTiles(reader *Reader, directory export.TileDirectory, tree tlog.Tree, exportedSize uint64) *verifiedTiles {
 	return &verifiedTiles{reader, directory, tree, exportedSize, exportedSize > 0}
 }
 
@@ -40,8 +41,8 @@ func (v *verifiedTiles) fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, 
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	if end := (uint64(tile.N)*logstore.TileWidth + uint64(tile.W)) << (tile.L * logstore.TileHeight); tile.L == 0 || end <= v.exportedSize {
-		return v.directory.readTile(tile)
+	if end := (uint64(tile.N)*segment.TileWidth + uint64(tile.W)) << (tile.L * segment.TileHeight); tile.L == 0 || end <= v.exportedSize {
+		return v.directory.ReadTile(tile)
 	}
-	return hashChildTiles(tile, func(child tlog.Tile) ([]byte, error) { return v.fetchTile(ctx, child) })
+	return export.HashChildTiles(tile, func(child tlog.Tile) ([]byte, error) { return v.fetchTile(ctx, child) })
 }

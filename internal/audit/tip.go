@@ -7,16 +7,17 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 )
 
 // FetchTip returns the highest header that the latest membership certified and
 // a member has. Unlike a checkpoint, it is also there when the council has halted.
 func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
-	return r.fetchTipForRange(ctx, Range{})
+	return r.fetchTipForRange(ctx, logrecord.Range{})
 }
 
 // fetchTipForRange is FetchTip for a caller that needs nothing after selection. It also accepts a source that has lost a later end.
-func (r *Reader) fetchTipForRange(ctx context.Context, selection Range) (*certificate.Header, error) {
+func (r *Reader) fetchTipForRange(ctx context.Context, selection logrecord.Range) (*certificate.Header, error) {
 	tip, err := r.fetchCertifiedTip(ctx, selection)
 	if err != nil {
 		return nil, err
@@ -24,7 +25,7 @@ func (r *Reader) fetchTipForRange(ctx context.Context, selection Range) (*certif
 	return &tip.Header, nil
 }
 
-func (r *Reader) fetchCertifiedTip(ctx context.Context, selection Range) (*certificate.CertifiedHeader, error) {
+func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Range) (*certificate.CertifiedHeader, error) {
 	defer func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -34,7 +35,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection Range) (*certi
 		err := source.refresh()
 		version := source.current.Load()
 		r.starts.heights[0].Store(version.startHeight)
-		if last := &version.tip.Header; version.endErr != nil && !selection.isEndedBy(last.LogSize, last.Time) {
+		if last := &version.tip.Header; version.endErr != nil && !selection.IsEndedBy(last.LogSize, last.Time) {
 			return nil, fmt.Errorf("%w; only the entries before index %d are readable", version.endErr, last.LogSize)
 		}
 		if version.caveat != nil {

@@ -34,7 +34,7 @@ func (d *Diff) addOverrides(overrides []policy.Override) {
 // that it follows in council. A change without a Previous is shown whole.
 func NewDiff(changes certificate.ChangeSet, council *certificate.Council) *Diff {
 	diff := &Diff{}
-	var lines []string
+	var lines, lossLines []string
 	unchangedCount, unrecordedCount := 0, 0
 	for _, change := range chainPrevious(changes) {
 		details := listDetails(&change, council)
@@ -49,6 +49,9 @@ func NewDiff(changes certificate.ChangeSet, council *certificate.Council) *Diff 
 		for _, detail := range details {
 			lines = append(lines, "    "+detail)
 		}
+		for _, mark := range listLossMarks(&change) {
+			lossLines = append(lossLines, fmt.Sprintf("%s: %q", mark, change.Name))
+		}
 	}
 	lines = slices.Insert(lines, 0, fmt.Sprintf("Changes (%d):", len(changes)-unchangedCount))
 	if unchangedCount > 0 {
@@ -61,6 +64,7 @@ func NewDiff(changes certificate.ChangeSet, council *certificate.Council) *Diff 
 	for _, gain := range diff.Gains {
 		lines = append(lines, fmt.Sprintf("%s: %q", gain.formatMark(), gain.Principal))
 	}
+	lines = append(lines, lossLines...)
 	for i, line := range lines {
 		lines[i] = codec.EscapeText(line) + "\n"
 	}

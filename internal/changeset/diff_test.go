@@ -88,14 +88,15 @@ func TestRegistryDiffOmitsUnchangedRowsAndMarksGains(t *testing.T) {
 		`    - role "engineer"`, `    + role "admin"`, `    - attribute {"grade":3}`, `    + attribute {"grade":"3"}`, `    - attribute {"x":1}`,
 		`  put-principal "root" [NEW KEY FOR admin]`, "    + key "+key.Fingerprint(),
 		`  put-principal "eve" roles ["auditor"] attributes {} (not registered before) [GAINS auditor]`,
-		`  put-principal "bob"`, `    - role "admin"`,
+		`  put-principal "bob" [LOSES admin]`, `    - role "admin"`,
 		`  put-principal "bob" [GAINS admin]`, `    + role "admin"`,
 		`  delete-resource "dam"`, `    - attribute {"critical":true}`,
 		"  set-threshold from 3 to 2 administrators",
 		`  put-principal "old" roles ["admin"] attributes {} [HAS OR GAINS admin]`,
 		"Not shown, because they equal the values that they replace: 3999.",
 		"Shown whole, because the proposal does not record the values that they replace: 1.",
-		`GAINS admin: "ada"`, `NEW KEY FOR admin: "root"`, `GAINS auditor: "eve"`, `GAINS admin: "bob"`, `HAS OR GAINS admin: "old"`)
+		`GAINS admin: "ada"`, `NEW KEY FOR admin: "root"`, `GAINS auditor: "eve"`, `GAINS admin: "bob"`, `HAS OR GAINS admin: "old"`,
+		`LOSES admin: "bob"`)
 }
 
 func TestPastMembershipIsComparedWithItsPredecessor(t *testing.T) {
@@ -128,6 +129,24 @@ func TestOpenProposalWithoutPreviousIsComparedWithCurrentState(t *testing.T) {
 			`  resume "admin-0" [REGAINS admin]`,
 			"Not shown, because they equal the values that they replace: 1.",
 			`GAINS admin: "eng-0001"`, `NEW KEY FOR auditor: "auditor-0"`, `REGAINS admin: "admin-0"`)
+	})
+}
+
+func TestOpenProposalMarksTheRemovalOfAPrivilegedPrincipal(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		reader := Reader{council.Connect(client.Options{}), apitest.NewSigner("admin-1"), newContextFunction(t)}
+		changes := certificate.ChangeSet{
+			{Kind: certificate.ChangeSuspend, Name: "admin-0"},
+			{Kind: certificate.ChangeRevoke, Name: "auditor-0"},
+			{Kind: certificate.ChangeSuspend, Name: "eng-0000"},
+		}
+		checkLines(t, reader.Describe(&certificate.Entry{}, changes, true),
+			"Changes (3):", `  suspend "admin-0" [SUSPENDS admin]`, `  revoke "auditor-0" [REVOKES auditor]`, `  suspend "eng-0000"`,
+			`SUSPENDS admin: "admin-0"`, `REVOKES auditor: "auditor-0"`)
+
+		// Any principal may suspend itself, without permission to read the roles.
+		reader.Signer = apitest.NewSigner("eng-0000")
+		checkLines(t, reader.Describe(&certificate.Entry{}, changes[2:], true), "Changes (1):", `  suspend "eng-0000"`)
 	})
 }
 

@@ -31,8 +31,8 @@ func Summarize(request *certificate.Request) string {
 	}
 	var marks []string
 	for _, change := range chainPrevious(changes) {
-		for _, gain := range listGains(&change) {
-			marks = append(marks, " ["+gain.formatMark()+"]")
+		for _, mark := range listMarks(&change) {
+			marks = append(marks, " ["+mark+"]")
 		}
 	}
 	slices.Sort(marks)
@@ -56,8 +56,8 @@ func hasPreviousRecord(change *certificate.Change) bool {
 // formatHeading shows change without what listDifferences lists.
 func formatHeading(change *certificate.Change) string {
 	text := change.Kind.String() + " " + formatFields(change)
-	for _, gain := range listGains(change) {
-		text += " [" + gain.formatMark() + "]"
+	for _, mark := range listMarks(change) {
+		text += " [" + mark + "]"
 	}
 	return text
 }
@@ -92,6 +92,10 @@ func formatFields(change *certificate.Change) string {
 		})
 	case certificate.ChangePlaceHold, certificate.ChangeReleaseHold:
 		return strconv.Quote(change.LegalHold)
+	case certificate.ChangeOverrideInherited:
+		return fmt.Sprintf("%q, which resources may therefore lose", change.Attribute)
+	case certificate.ChangeIgnoreProblems:
+		return "of the policy and the registry, so a restriction may stop applying"
 	case certificate.ChangeSetLeaderOrder:
 		if change.Previous == nil {
 			return fmt.Sprintf("to %q", change.Sites)

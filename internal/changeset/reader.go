@@ -45,9 +45,9 @@ func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet
 // records no replaced value, so while it is open it is compared with the current state.
 func (r Reader) describeValues(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
 	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }
-	// The help desk can give nobody a privilege, and the owner of a key may not read the state.
-	if !isOpen || certificate.NeedsHelpdesk(entry.Decision.Requirements) ||
-		!slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }) {
+	needsState := func(change certificate.Change) bool { return lacksValue(change) || needsCurrentRoles(&change) }
+	// The help desk can give nobody a privilege. The owner of a key, and a principal that suspends itself, may not read the state.
+	if !isOpen || certificate.NeedsHelpdesk(entry.Decision.Requirements) || hasOnlySuspensions(changes) || !slices.ContainsFunc(changes, needsState) {
 		return DescribeLogged(entry, changes, r.Client.Council())
 	}
 	current, err := r.FetchCurrent(changes)
@@ -61,6 +61,16 @@ func (r Reader) describeValues(entry *certificate.Entry, changes certificate.Cha
 		diff.Text = "Compared with the current state, because the proposal does not record the values that it replaces.\n" + diff.Text
 	}
 	return diff
+}
+
+// hasOnlySuspensions reports whether changes take effect without a review.
+func hasOnlySuspensions(changes certificate.ChangeSet) bool {
+	return !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind != certificate.ChangeSuspend })
+}
+
+// needsCurrentRoles reports whether the marks of change depend on roles that it does not record.
+func needsCurrentRoles(change *certificate.Change) bool {
+	return extendsAccess(change) || removesPrincipal(change)
 }
 
 // extendsAccess reports whether change may let a key sign with roles of its principal that it does not name.
@@ -88,7 +98,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	var principalNames, resourceNames []string
 	for _, change := range changes {
 		switch change.Kind {
-		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSuspend,
+		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSuspend, certificate.ChangeRevoke,
 			certificate.ChangeSetPeriod, certificate.ChangeSetGrants, certificate.ChangeSetKeyPeriod:
 			principalNames = append(principalNames, change.Name)
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
@@ -164,7 +174,7 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 // RequireReview returns effective, which holds those of changes that are not redundant. If only suspensions remain, it adds
 // one unchanged row, since they would take effect without review, and a truncated roster could suspend everybody.
 func (c *Current) RequireReview(effective, changes certificate.ChangeSet) certificate.ChangeSet {
-	if len(effective) == 0 || slices.ContainsFunc(effective, func(change certificate.Change) bool { return change.Kind != certificate.ChangeSuspend }) {
+	if len(effective) == 0 || !hasOnlySuspensions(effective) {
 		return effective
 	}
 	for _, change := range changes {
@@ -198,14 +208,14 @@ func (c *Current) DescribeRevoked(changes certificate.ChangeSet) []string {
 }
 
 // fillMissing returns a copy of changes, for display, in which those without a Previous have the current value.
-// The Previous of a change that extendsAccess also gets the roles and the grants of its principal.
+// The Previous of a change that needsCurrentRoles also gets the roles and the grants of its principal.
 func (c *Current) fillMissing(changes certificate.ChangeSet) certificate.ChangeSet {
 	changes = slices.Clone(changes)
 	for i, change := range changes {
 		if change.Previous == nil {
 			change, _ = c.Complete(change)
 		}
-		if principal, exists := c.principals[change.Name]; exists && extendsAccess(&change) {
+		if principal, exists := c.principals[change.Name]; exists && needsCurrentRoles(&change) {
 			previous := *cmp.Or(change.Previous, &certificate.Previous{Exists: true})
 			if change.Kind != certificate.ChangePutPrincipal {
 				previous.Roles = principal.Roles

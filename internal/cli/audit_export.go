@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/export"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 )
 
 const (
@@ -42,7 +45,7 @@ day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 				return err
 			}
 			switch options.Format {
-			case audit.FormatJSONLines, audit.FormatCSV:
+			case export.FormatJSONLines, export.FormatCSV:
 				if err = cmp.Or(checkFilePath("--out", options.OutputPath), checkFilePath("--cursor", options.CursorPath)); err == nil {
 					err = flags.exportRecords(command, reader)
 				}
@@ -70,14 +73,26 @@ day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 		if isStandardOutput(flags.options.OutputPath) {
 			flags.options.OutputPath = ""
 		}
+		flags.options.Format = cmp.Or(flags.options.Format, inferExportFormat(flags.options.OutputPath))
 		return runExport(command, arguments)
 	}
 	flags.addTo(command)
-	command.Flags().StringVar((*string)(&flags.options.Format), "format", string(audit.FormatJSONLines), "jsonl, csv, parquet or tiles")
+	command.Flags().StringVar((*string)(&flags.options.Format), "format", "", "jsonl, csv, parquet or tiles (default: csv or parquet if --out has that extension, otherwise jsonl)")
 	command.Flags().StringVar(&flags.options.OutputPath, "out", "", "write to this file, or for parquet and tiles this directory (default standard output)")
 	command.Flags().StringVar(&flags.options.CursorPath, "cursor", "", "save progress in this `file` (default: --out with .cursor added)")
 	command.Flags().BoolVar(&flags.options.Follow, "follow", false, "keep exporting new entries until interrupted")
 	return command
+}
+
+// inferExportFormat returns the format of an export to outputPath without --format.
+func inferExportFormat(outputPath string) export.Format {
+	switch strings.ToLower(filepath.Ext(filepath.Clean(outputPath))) {
+	case ".csv":
+		return export.FormatCSV
+	case ".parquet":
+		return "parquet"
+	}
+	return export.FormatJSONLines
 }
 
 // findCursorPath returns the cursor of an export of records, or "" if it cannot resume.
@@ -144,7 +159,7 @@ func (f *exportFlags) exportParquet(command *cobra.Command, reader *audit.Reader
 }
 
 func (f *exportFlags) exportTiles(command *cobra.Command, reader *audit.Reader) error {
-	if f.options.OutputPath == "" || f.options.CursorPath != "" || f.options.Filter != (audit.Filter{}) {
+	if f.options.OutputPath == "" || f.options.CursorPath != "" || f.options.Filter != (logrecord.Filter{}) {
 		return newUsageError("--format tiles needs --out with a directory, and takes no range, filter or cursor")
 	}
 	export, err := reader.OpenTileExport(f.options.OutputPath)

@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
@@ -61,18 +62,31 @@ type readerFlags struct {
 func (f *readerFlags) addTo(command *cobra.Command) {
 	f.sessionFlags.addTo(command)
 	f.sourceFlag.addTo(command)
+	f.openArchive = f.openConfiguredArchive
 	flags := command.Flags()
 	flags.Uint8Var(&f.memberID, "member", 0, "read only from the member with this `id`")
 	flags.IntVar(&f.workerCount, "workers", 0, "read and verify this many `chunks` at once (default one per core)")
-	flags.StringVar(&f.archive.URL, "archive", "", "read sealed segments from this S3 `URL`, https://HOST/BUCKET[/PREFIX]")
+	flags.StringVar(&f.archive.URL, "archive", "", "read sealed segments from this S3 `URL`, https://HOST/BUCKET[/PREFIX]; with --source, those that the member has evicted")
 	flags.StringVar(&f.archive.Region, "archive-region", "", "the `region` of --archive (default that of an AWS URL, or us-east-1)")
 	flags.BoolVar(&f.archive.AllowsPlainHTTP, "allow-plain-http", false, "read an http --archive outside loopback, where the network can read the entries")
+}
+
+// openConfiguredArchive returns nil without --archive.
+func (f *readerFlags) openConfiguredArchive(councilID certificate.Hash) (*archive.Archive, error) {
+	if f.archive.URL == "" {
+		return nil, nil
+	}
+	bucket, err := archive.Open(f.archive, councilID)
+	if errors.Is(err, archive.ErrPlainHTTP) {
+		return nil, newUsageError("%v; use https, or --allow-plain-http if the network is encrypted in another way", err)
+	}
+	return bucket, err
 }
 
 // bulkAuditFlags are the flags of a command that reads a range of entries.
 type bulkAuditFlags struct {
 	readerFlags
-	selection    audit.Range
+	selection    logrecord.Range
 	since, until string
 }
 
@@ -178,15 +192,12 @@ func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *au
 		if s.command.Flag("member").Changed {
 			config.Member = (*certificate.MemberID)(&f.memberID)
 		}
-		if f.archive.URL != "" {
-			source, err := archive.Open(f.archive, s.client.Council().ID())
-			if errors.Is(err, archive.ErrPlainHTTP) {
-				return newUsageError("%v; use https, or --allow-plain-http if the network is encrypted in another way", err)
-			}
-			if err != nil {
-				return err
-			}
-			config.Archive = source
+		bucket, err := f.openConfiguredArchive(s.client.Council().ID())
+		if err != nil {
+			return err
+		}
+		if bucket != nil {
+			config.Archive = bucket
 		}
 		defer f.resume.run(s.command, s.client)()
 		reader := f.newAuditReader(s.command, s.client, s.signer, config)

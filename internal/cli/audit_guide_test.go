@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // auditedEvents are what the guide's questions are about.
@@ -38,19 +36,11 @@ func TestAuditorsGuide(t *testing.T) {
 	keys := filepath.Join(council.Directory, "keys")
 	runShell := func(script string, variables ...string) string {
 		t.Helper()
-		command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
-		command.Dir, command.Env = directory, append(variables, "BULWARK_COUNCIL="+provision.GetCouncilPath(council.Directory), "TZ=UTC",
-			"PATH="+filepath.Dir(counciltest.BuildBinary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
-		output, err := command.CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s\n%v\n%s", script, err, output)
-		}
-		return string(output)
+		return runScript(t, directory, script, append(variables, "BULWARK_COUNCIL="+provision.GetCouncilPath(council.Directory))...)
 	}
-	guide, _, _ := strings.Cut(string(require.Value(os.ReadFile("../../docs/audit.md"))), "\n## Measurements")
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(guide, -1)
+	blocks := readShellBlocks("audit.md")
 	runShell(auditedEvents, "KEYS="+keys)
-	mirrored := runShell(blocks[0][1], "BULWARK_KEY="+filepath.Join(keys, "auditor-0"))
+	mirrored := runShell(blocks[0], "BULWARK_KEY="+filepath.Join(keys, "auditor-0"))
 	entryCount := regexp.MustCompile(`holds (\d+) entries`).FindStringSubmatch(mirrored)[1]
 	council.Stop(council.ListRunning()...)
 
@@ -67,18 +57,18 @@ func TestAuditorsGuide(t *testing.T) {
 		"--out entries.jsonl\n": `entries.jsonl holds ` + entryCount + ` entries`,
 	}
 	for _, block := range blocks[1:] {
-		if _, err := exec.LookPath("duckdb"); err != nil && strings.Contains(block[1], "duckdb") {
+		if _, err := exec.LookPath("duckdb"); err != nil && strings.Contains(block, "duckdb") {
 			defer t.Skip("all blocks passed but that of duckdb, which is not on PATH; .ci/run installs it")
 			delete(expectations, "duckdb")
 			continue
 		}
-		output := runShell(block[1])
+		output := runShell(block)
 		for part, expected := range expectations {
-			if !strings.Contains(block[1], part) {
+			if !strings.Contains(block, part) {
 				continue
 			}
 			if delete(expectations, part); !regexp.MustCompile(expected).MatchString(output) {
-				t.Errorf("%s\nprinted\n%s\nexpected %s", block[1], output, expected)
+				t.Errorf("%s\nprinted\n%s\nexpected %s", block, output, expected)
 			}
 		}
 	}

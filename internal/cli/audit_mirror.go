@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/mirror"
 )
 
 const mirrorFollowInterval = 2 * time.Second
@@ -52,7 +53,7 @@ turn; --check-all checks all of them. The other audit commands read the director
 		}),
 	}
 	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
-		_ = councilClient.Follow(audit.LoadMirrorCouncil(outputPath, councilClient.Council())) // the update reports a conflict
+		_ = councilClient.Follow(mirror.LoadCouncil(outputPath, councilClient.Council())) // the update reports a conflict
 		return func() {}
 	}
 	flags.addTo(command)

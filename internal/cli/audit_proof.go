@@ -13,11 +13,12 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 )
 
 // inclusionReport describes an entry that was verified against a checkpoint.
 type inclusionReport struct {
-	audit.Record
+	logrecord.Record
 	LogSize        uint64           `json:"log_size"`
 	Root           certificate.Hash `json:"root"`
 	CheckpointTime time.Time        `json:"checkpoint_time"`
@@ -26,7 +27,7 @@ type inclusionReport struct {
 
 // reportInclusion prints a verified proof, and saves it if outputPath is set.
 func reportInclusion(command *cobra.Command, council *certificate.Council, proof *audit.Inclusion, outputPath string) error {
-	record, err := audit.ParseRecord(proof.Index, proof.Entry)
+	record, err := logrecord.ParseRecord(proof.Index, proof.Entry)
 	if err != nil {
 		return err
 	}

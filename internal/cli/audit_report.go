@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
@@ -34,7 +35,7 @@ the range, and reviewed, decided or used in it. With --json, each is one line.
 			if flags.limit == 0 {
 				report = reader.ReportAll
 			}
-			list := func(ctx context.Context, filter audit.Filter, yield func(*audit.ReportRow) bool) (audit.Coverage, error) {
+			list := func(ctx context.Context, filter logrecord.Filter, yield func(*audit.ReportRow) bool) (audit.Coverage, error) {
 				return report(ctx, filter, func(row *audit.ReportRow) bool {
 					return listsUnacknowledged && !row.Acknowledgment.IsMissing() || yield(row)
 				})
@@ -47,7 +48,7 @@ the range, and reviewed, decided or used in it. With --json, each is one line.
 	return command
 }
 
-func formatReportRow(row *audit.ReportRow, filter *audit.Filter) []any {
+func formatReportRow(row *audit.ReportRow, filter *logrecord.Filter) []any {
 	var reviews, details []string
 	for _, review := range row.Reviews {
 		reviews = append(reviews, review.Principal+":"+review.Verdict)

@@ -11,20 +11,21 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // filterFlags select entries by range and content.
 type filterFlags struct {
 	bulkAuditFlags
-	filter  audit.Filter
+	filter  logrecord.Filter
 	outcome string
 }
 
 func (f *filterFlags) addTo(command *cobra.Command) {
 	f.bulkAuditFlags.addTo(command)
 	flags := command.Flags()
-	flags.StringVar(&f.filter.Principal, "principal", "", "only entries in which this `principal` takes part, or that change it")
+	flags.StringVar(&f.filter.Principal, "principal", "", "only entries that this `principal` signed or decided as a reviewer, that cite its requests, or that change it")
 	flags.StringVar(&f.filter.Action, "action", "", "only actions that match this `pattern`, such as 'floodgate.*'")
 	flags.StringVar(&f.filter.Resource, "resource", "", "only resources that match this `pattern`, and their descendants, with the registrations, leases and freezes of their ancestors")
 	flags.StringVar(&f.outcome, "outcome", "", "only this `outcome`: approved, denied, pending or accepted")
@@ -47,7 +48,7 @@ func (f *filterFlags) wrapRun(run func(command *cobra.Command, reader *audit.Rea
 	})
 }
 
-func (f *filterFlags) buildFilter() (audit.Filter, error) {
+func (f *filterFlags) buildFilter() (logrecord.Filter, error) {
 	filter := f.filter
 	filter.Range = f.selection
 	for outcome := certificate.OutcomeApproved; outcome <= certificate.OutcomeAccepted; outcome++ {
@@ -81,7 +82,7 @@ func (f *listingFlags) addTo(command *cobra.Command, defaultLimit int) {
 // printListing prints the matches that list yields, as JSON lines or as a table.
 // It prints the table in pages, since alignment needs a whole page in memory.
 func printListing[T any](command *cobra.Command, flags *listingFlags,
-	list func(context.Context, audit.Filter, func(T) bool) (audit.Coverage, error), header []any, formatRow func(T, *audit.Filter) []any,
+	list func(context.Context, logrecord.Filter, func(T) bool) (audit.Coverage, error), header []any, formatRow func(T, *logrecord.Filter) []any,
 ) error {
 	const pageSize = 1000
 	filter, err := flags.buildFilter()
@@ -129,7 +130,7 @@ verified, so no member can hide a match; narrow a large log with --since and
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			var diffs strings.Builder
 			isListed := map[uint64]bool{}
-			err := printListing(command, &flags, reader.Search, recordColumns, func(record audit.Record, filter *audit.Filter) []any {
+			err := printListing(command, &flags, reader.Search, recordColumns, func(record logrecord.Record, filter *logrecord.Filter) []any {
 				// A decision repeats the changes of its pending entry.
 				if record.Diff != nil && (record.Kind == certificate.EntryRequest || !isListed[record.Decision.RelatedIndex]) {
 					fmt.Fprintf(&diffs, "\nEntry %d\n%s", record.Index, record.Text)
@@ -147,7 +148,7 @@ verified, so no member can hide a match; narrow a large log with --since and
 
 var recordColumns = []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT"}
 
-func formatRecordRow(record *audit.Record, filter *audit.Filter) []any {
+func formatRecordRow(record *logrecord.Record, filter *logrecord.Filter) []any {
 	if !record.Kind.HasRequest() {
 		return []any{record.Index, formatTime(record.BlockTime), "-", "(" + record.Kind.String() + ")", "-", "-", "-", filter.FormatInitialState(record, maxListedChangesSize)}
 	}
@@ -168,7 +169,7 @@ func formatRecordRow(record *audit.Record, filter *audit.Filter) []any {
 }
 
 // describeReferences shows the request that a record cites, and the changes that either proposes.
-func describeReferences(record *audit.Record, filter *audit.Filter) string {
+func describeReferences(record *logrecord.Record, filter *logrecord.Filter) string {
 	text := filter.FormatChanges(record.ListChanges(), maxListedChangesSize)
 	if target := record.Request.Target; record.Request.Kind.HasTarget() {
 		if record.Subject != nil {

@@ -10,11 +10,16 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // sourceFlag is the flag of a command that can work without the council.
-type sourceFlag struct{ sourcePath string }
+type sourceFlag struct {
+	sourcePath string
+	// openArchive, if not nil, returns the archive of --archive, or nil.
+	openArchive func(councilID certificate.Hash) (*archive.Archive, error)
+}
 
 func (f *sourceFlag) addTo(command *cobra.Command) {
 	command.Flags().StringVar(&f.sourcePath, "source", "", "read this `directory`, a mirror, a copy of the archive or a member's data/log; needs no key and no network")
@@ -22,18 +27,26 @@ func (f *sourceFlag) addTo(command *cobra.Command) {
 
 // openSource opens --source. The caller must close the result.
 func (f *sourceFlag) openSource(command *cobra.Command, council *councilFlags) (*audit.Source, error) {
-	for _, name := range []string{"member", "archive"} {
-		if command.Flags().Changed(name) {
-			return nil, newUsageError("--source cannot be combined with --%s", name)
-		}
+	if command.Flags().Changed("member") {
+		return nil, newUsageError("--source cannot be combined with --member")
 	}
 	pinned, err := council.loadCouncilToFollow()
 	if err != nil {
 		return nil, err
 	}
+	var bucket *archive.Archive
+	if f.openArchive != nil {
+		bucket, err = f.openArchive(pinned.ID())
+		if err != nil {
+			return nil, err
+		}
+	}
 	source, err := audit.OpenSource(f.sourcePath, pinned)
 	if err != nil {
 		return nil, err
+	}
+	if bucket != nil {
+		source.SetArchive(bucket)
 	}
 	if err := council.checkMembershipHash(source.Council()); err != nil {
 		source.Close()

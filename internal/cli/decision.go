@@ -45,6 +45,8 @@ type decisionReport struct {
 	Notes []string `json:"notes,omitzero"`
 
 	entry *certificate.Entry
+	// denialCause, unless empty, replaces the description of a reason that has several causes.
+	denialCause string
 }
 
 // newDecisionReport describes entry. proof is nil for a dry run.

@@ -61,7 +61,8 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 		if err == nil && stored != nil {
 			council, err = council.Follow(stored.Transitions()...)
 		}
-		return council, []doctor.Finding{{Check: "quorum", Level: doctor.LevelWarning, Message: "not checked without --key"}}, err
+		message := "not checked without --key; run `bulwark doctor --key KEY` on a machine that has an administrator's key"
+		return council, []doctor.Finding{{Check: "quorum", Level: doctor.LevelWarning, Message: message}}, err
 	}
 	s, err := flags.openSession(command)
 	if err != nil {

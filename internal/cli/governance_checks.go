@@ -31,6 +31,35 @@ func (c *changeChecks) addOverrideFlag(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.overriddenAttributes, "override-inherited", nil, "let resources lose this `attribute` of an ancestor, or have another value (repeatable)")
 }
 
+// appendWaivers appends the changes that make members overrule the same checks as the flags do.
+func (c *changeChecks) appendWaivers(changes certificate.ChangeSet, rules certificate.RulesVersion) certificate.ChangeSet {
+	if rules < certificate.Rules5 || !changes.MayDisableRestriction() {
+		return changes
+	}
+	for _, attribute := range slices.Compact(slices.Sorted(slices.Values(c.overriddenAttributes))) {
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeOverrideInherited, Attribute: attribute})
+	}
+	if c.ignoresProblems {
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeIgnoreProblems})
+	}
+	return changes
+}
+
+// checkApproval is checkAgainstCouncil for a reviewer. From Rules5 the flag overrules a problem only if the proposal does too.
+func (c *changeChecks) checkApproval(s *session, changes certificate.ChangeSet) error {
+	if !changes.MayDisableRestriction() || !c.ignoresProblems || changes.HasKind(certificate.ChangeIgnoreProblems) {
+		return c.checkAgainstCouncil(s, changes)
+	}
+	_, rules, err := s.fetchCompiledPolicy()
+	if isReadDenied(err) || err == nil && rules < certificate.Rules5 {
+		return nil
+	}
+	if err := new(changeChecks).checkAgainstCouncil(s, changes); err != nil {
+		return fmt.Errorf("the proposal was made without --ignore-problems, so a review cannot overrule this: %w", err)
+	}
+	return nil
+}
+
 // checkProposal fails for changes that the flags do not allow, and warns of their other problems.
 func (c *changeChecks) checkProposal(s *session, changes certificate.ChangeSet) error {
 	overrides, err := s.newChangeSetReader().FetchOverrides(changes)

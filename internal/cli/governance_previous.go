@@ -14,10 +14,10 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// completeChanges returns the change set to propose under id, which may be zero: changes with the values that they
+// completeChanges returns the change set to propose under f.id, which may be zero: changes with the values that they
 // replace, and without those that would change nothing. It is empty if all are such, unless isLogged, which
-// means that the log has a proposal with that ID. omitsRevoked sets changeset.Current.OmitsRevoked.
-func (s *session) completeChanges(id certificate.RequestID, changes certificate.ChangeSet, omitsRevoked bool) (_ certificate.ChangeSet, isLogged bool, _ error) {
+// means that the log has a proposal with that ID. A new change set ends with the waivers that the flags ask for.
+func (f *proposalFlags) completeChanges(s *session, changes certificate.ChangeSet) (_ certificate.ChangeSet, isLogged bool, _ error) {
 	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
 		return changes, false, nil
 	}
@@ -27,29 +27,29 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 	} else if err != nil {
 		return nil, false, s.explainError(err)
 	}
-	current.OmitsRevoked = omitsRevoked
+	current.OmitsRevoked = f.omitsRevoked
 	for i := range changes {
 		if err := checkPolicyUnder(current.Settings.Rules, &changes[i]); err != nil {
 			return nil, false, err
 		}
 	}
-	logged, err := s.findLoggedChanges(id)
+	logged, err := s.findLoggedChanges(f.id)
 	if err != nil {
 		return nil, false, err
 	}
 	if logged != nil {
-		changes, err = s.completeRetry(id, current, changes, logged)
-	} else {
-		changes, err = s.completeNewChanges(id, current, changes)
+		changes, err = s.completeRetry(f.id, current, changes, logged)
+		return changes, true, err
 	}
-	return changes, logged != nil, err
+	changes, err = s.completeNewChanges(f.id, current, changes)
+	return f.appendWaivers(changes, current.Settings.Rules), false, err
 }
 
 // completeRetry returns logged if changes repeat it. A retry must have the logged bytes, although the
 // values that they replace have changed since. Any other content is left to conflict with them.
 func (s *session) completeRetry(id certificate.RequestID, current *changeset.Current, changes, logged certificate.ChangeSet) (certificate.ChangeSet, error) {
 	attached, effective := attachPrevious(current, changes)
-	if containsChanges(changes, logged) {
+	if containsChanges(changes, slices.DeleteFunc(slices.Clone(logged), func(change certificate.Change) bool { return change.Kind.IsWaiver() })) {
 		if containsChanges(logged, effective) {
 			return logged, nil
 		}

@@ -66,7 +66,7 @@ func (f *proposalFlags) completeCommand(command *cobra.Command, build changeBuil
 }
 
 func (f *proposalFlags) proposeChanges(s *session, changes certificate.ChangeSet) error {
-	changes, isLogged, err := s.completeChanges(f.id, changes, f.omitsRevoked)
+	changes, isLogged, err := f.completeChanges(s, changes)
 	if err != nil {
 		return err
 	}

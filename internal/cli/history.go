@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -177,7 +178,7 @@ func (r *decisionReport) addAttemptFields(fields table) {
 
 // formatStatus returns the headline and its description, which the history can replace.
 func (r *decisionReport) formatStatus() (headline, description string) {
-	headline, description = r.Outcome.String(), r.entry.DescribeReason()
+	headline, description = r.Outcome.String(), cmp.Or(r.denialCause, r.entry.DescribeReason())
 	if r.historyReport != nil {
 		headline, description = r.history.DescribeStatus()
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger"
@@ -45,7 +45,7 @@ type tipReport struct {
 	// IsStateMissing means that the snapshot and the recent log do not give the state.
 	IsStateMissing bool `json:"state_missing,omitzero"`
 	// WALEntries follow the end of the stored log. Those from CertifiedLogSize on are only locked.
-	WALEntries []audit.Record `json:"wal_entries,omitzero"`
+	WALEntries []logrecord.Record `json:"wal_entries,omitzero"`
 }
 
 func (r *tipReport) print(output io.Writer) {
@@ -64,7 +64,7 @@ func (r *tipReport) print(output io.Writer) {
 			if record.Kind.HasRequest() {
 				id = record.Request.ID
 			}
-			rows.addRow(append([]any{id}, formatRecordRow(&record, &audit.Filter{})...)...)
+			rows.addRow(append([]any{id}, formatRecordRow(&record, &logrecord.Filter{})...)...)
 		}
 		rows.flush()
 	}

@@ -79,6 +79,10 @@ func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result,
 		saveErr = saveOutput(command, f.outputPath, result.Certificate.Encode())
 	}
 	if report.Outcome == certificate.OutcomePending {
+		if f.outputPath != "" && saveErr == nil {
+			report.Notes = append(report.Notes, fmt.Sprintf("--out %s holds only the pending request. To save the decision, run: bulwark get --wait --out FILE %s",
+				f.outputPath, formatTargetFlags(report.Principal, report.ID)))
+		}
 		report.Notes = append(report.Notes, "This is not an approval. Reviewers run: "+formatReviewCommand(report.Principal, report.ID))
 	}
 	err := report.printWithExitCode(command)

@@ -36,7 +36,9 @@ an auditor. Each is verified against its certificate. The table has urgent ones 
 			for _, report := range reports {
 				report.addErrorNote(s.addChanges(report))
 			}
-			return printResult(s.command, map[string]any{"pending": reports}, func(output io.Writer) { printPending(output, reports) })
+			return printResult(s.command, map[string]any{"pending": reports}, func(output io.Writer) {
+				printPending(output, reports, s.explainUnawaitedReview(reports))
+			})
 		}),
 	}
 	flags.addTo(command)
@@ -55,9 +57,19 @@ func (s *session) listPending() ([]*decisionReport, error) {
 	return reports, err
 }
 
+// explainUnawaitedReview returns the enrollment delay if it is why none of the others' requests in reports waits for the signer, and otherwise "".
+func (s *session) explainUnawaitedReview(reports []*decisionReport) string {
+	awaitsSigner := func(report *decisionReport) bool { return report.AwaitsSigner }
+	isOfOtherPrincipal := func(report *decisionReport) bool { return report.Principal != s.signer.Principal() }
+	if slices.ContainsFunc(reports, awaitsSigner) || !slices.ContainsFunc(reports, isOfOtherPrincipal) {
+		return ""
+	}
+	return s.describeReviewDelay()
+}
+
 func compareUrgency(a, b *decisionReport) int { return describe.CompareUrgency(a.Request, b.Request) }
 
-func printPending(output io.Writer, reports []*decisionReport) {
+func printPending(output io.Writer, reports []*decisionReport, reviewDelay string) {
 	if len(reports) == 0 {
 		fmt.Fprintln(output, "No request is pending.")
 		return
@@ -80,6 +92,9 @@ func printPending(output io.Writer, reports []*decisionReport) {
 		rows.addRow(report.Principal, report.ID, action, subject, remaining, formatTime(report.ExpiresAt), waitsForSigner)
 	}
 	rows.flush()
+	if reviewDelay != "" {
+		fmt.Fprintf(output, "No request waits for you, because %s.\n", reviewDelay)
+	}
 	for _, report := range reports {
 		if report.Kind != certificate.RequestGovernance {
 			continue

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,12 +27,14 @@ const (
 	proxyHeaderTimeout   = 10 * time.Second
 	proxyReadTimeout     = 5 * time.Minute
 	proxyShutdownTimeout = 30 * time.Second
+	// resultDirectorySuffix turns the path of the council file into the default of --result-directory.
+	resultDirectorySuffix = ".results"
 )
 
 func newProxyCommand() *cobra.Command {
 	var flags guardFlags
 	flags.principalUse = principalAwaited
-	var address, upstreamText, routesPath, certificatePath, tlsKeyPath string
+	var address, upstreamText, routesPath, certificatePath, tlsKeyPath, resultDirectory string
 	var upstreamTimeout time.Duration
 	var allowsPlainHTTP bool
 	command := &cobra.Command{
@@ -77,6 +80,12 @@ failure. After 502, 504 or no complete answer, the result is unreported.`,
 				return err
 			}
 			defer func() { _ = listener.Close() }() // the server may have closed it
+			if err := guard.StoreResultsIn(cmp.Or(resultDirectory, flags.councilPath+resultDirectorySuffix)); err != nil {
+				if resultDirectory != "" {
+					return fmt.Errorf("--result-directory: %w", err)
+				}
+				guard.Logger.Warn("a crash would lose the results that wait for the council; set --result-directory", "error", err)
+			}
 			if err := printResult(s.command, map[string]string{"address": listener.Addr().String()}, func(output io.Writer) {
 				fmt.Fprintf(output, "Listening on %s\n", listener.Addr())
 			}); err != nil {
@@ -95,6 +104,7 @@ failure. After 502, 504 or no complete answer, the result is unreported.`,
 	command.Flags().StringVar(&certificatePath, "tls-certificate", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	command.Flags().StringVar(&tlsKeyPath, "tls-key", "", "the PEM `file` with its private key")
 	command.Flags().BoolVar(&allowsPlainHTTP, "allow-plain-http", false, "serve without TLS outside loopback, where whoever reads a certificate can use it")
+	command.Flags().StringVar(&resultDirectory, "result-directory", "", "keep results in this `directory` until the council has logged them (default: the council file's path and "+resultDirectorySuffix+")")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	requireFlags(command, "listen", "upstream", "routes")
 	return command
@@ -124,7 +134,7 @@ func (s *session) flushResults(guard *enforce.Guard) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.command.Context()), s.flags.timeout)
 	defer cancel()
 	if err := guard.FlushResults(ctx); err != nil {
-		guard.Logger.Warn("stopping before the council has logged every result", "error", err)
+		guard.Logger.Warn("stopping before the council has logged every result; the next start reports those in --result-directory", "error", err)
 	}
 }
 

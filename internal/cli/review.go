@@ -24,7 +24,8 @@ func newReviewCommand() *cobra.Command {
 		Use:   "review --principal PRINCIPAL --id ID (--approve | --deny)",
 		Short: "Approve or deny a pending request",
 		Long: `Show a pending request from its verified certificate, ask for confirmation, and
-sign a review of exactly those parameters. The request is shown on standard error.
+sign a review of exactly those parameters. The request, and its outcome after the
+review, are shown on standard error.
 
 Exit codes: 0 the review was counted, 1 error, 2 usage, 3 it was not counted, 4 no
 certificate in time.`,
@@ -37,6 +38,7 @@ certificate in time.`,
 			if err != nil {
 				return err
 			}
+			fmt.Fprintln(s.command.ErrOrStderr(), "Before your review, the request is as follows.")
 			if err := s.showForReview(report); err != nil {
 				if isApproval {
 					return err
@@ -45,12 +47,16 @@ certificate in time.`,
 				fmt.Fprintln(s.command.ErrOrStderr(), codec.EscapeLines(err.Error()))
 			}
 			if isApproval && pending.IsPending() {
-				if err := checks.checkAgainstCouncil(s, report.Changes); err != nil {
+				if err := checks.checkApproval(s, report.Changes); err != nil {
 					return fmt.Errorf("no review was signed: %w", err)
 				}
 			}
 			if !isConfirmed {
-				if err := confirmReview(s.command, isApproval); err != nil {
+				verb := "Deny"
+				if isApproval {
+					verb = "Approve"
+				}
+				if err := confirmRequest(s.command, verb, "review"); err != nil {
 					return err
 				}
 			}
@@ -58,7 +64,11 @@ certificate in time.`,
 			if next := findProposedMembership(report.Changes); next != nil && isApproval && pending.IsPending() {
 				return flags.approveMembership(s, review, next, &guard)
 			}
-			return flags.submitRequest(s, review)
+			if err := flags.submitRequest(s, review); err != nil {
+				return err
+			}
+			s.printOutcomeAfterReview(target)
+			return nil
 		}),
 	}
 	flags.addTo(command)
@@ -85,18 +95,43 @@ func (s *session) showForReview(report *decisionReport) error {
 	return errors.Join(err, output.getError())
 }
 
-func confirmReview(command *cobra.Command, isApproval bool) error {
+// printOutcomeAfterReview prints the current outcome of target. The review stands even if that cannot be read.
+func (s *session) printOutcomeAfterReview(target targetFlags) {
+	var outcome string
+	switch result, report, err := target.fetchDecision(s); {
+	case err != nil:
+		outcome = "UNKNOWN; run: bulwark get " + formatTargetFlags(target.principal, target.id)
+	case result.IsPending() && report.historyReport != nil && len(report.Remaining) > 0:
+		outcome = "PENDING, and still needs " + report.history.FormatRemaining()
+	default:
+		outcome = strings.ToUpper(report.Outcome.String()) + ": " + result.Entry.DescribeReason()
+	}
+	fmt.Fprintln(s.command.ErrOrStderr(), "After your review, the request is", codec.EscapeText(outcome))
+}
+
+// describeReviewDelay returns why the session's key does not count for reviews yet, or "" if it counts or the members do not say.
+func (s *session) describeReviewDelay() string {
+	principal, err := s.getPrincipal(s.signer.Principal())
+	if err != nil {
+		return ""
+	}
+	for _, key := range principal.Keys {
+		if startsAt := key.ReviewPeriod.StartsAt.Time(); key.Fingerprint == s.key.Fingerprint() && startsAt.After(s.client.Now()) {
+			return "your key was enrolled by the help desk, and counts for reviews from " + formatTime(startsAt)
+		}
+	}
+	return ""
+}
+
+// confirmRequest asks whether to sign a request of the kind noun, such as "review", for the request that was shown.
+func confirmRequest(command *cobra.Command, verb, noun string) error {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return newUsageError("standard input is not a terminal; check the request above and pass --yes")
-	}
-	verb := "Deny"
-	if isApproval {
-		verb = "Approve"
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%s exactly this request? [y/N] ", verb)
 	answer, err := readInterruptibly(command.Context(), func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
 	if answer = strings.ToLower(strings.TrimSpace(answer)); err != nil || answer != "y" && answer != "yes" {
-		return errors.New("not confirmed; no review was signed")
+		return fmt.Errorf("not confirmed; no %s was signed", noun)
 	}
 	return nil
 }

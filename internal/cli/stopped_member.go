@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
-	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
@@ -123,7 +123,7 @@ func applyWAL(local *ledger.Ledger, held signer.Salvaged) (*tipReport, error) {
 	}
 	for _, block := range ledger.LinkBlocks(held.Blocks, &storedTip, report.Hash) {
 		for _, entry := range block.Entries {
-			record, err := audit.ParseRecord(storedTip.LogSize+uint64(len(report.WALEntries)), entry)
+			record, err := logrecord.ParseRecord(storedTip.LogSize+uint64(len(report.WALEntries)), entry)
 			if err != nil {
 				return nil, err
 			}

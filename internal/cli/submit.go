@@ -134,8 +134,20 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 		result, report = s.fetchHistory(result)
 	}
 	report.Changes, report.Notes = f.changes, append(s.fetchDiagnostics(result.Entry), report.Notes...)
+	s.explainDenial(report)
 	report.addErrorNote(s.addChanges(report))
 	return f.finishReport(s.command, result, report)
+}
+
+// explainDenial adds to report the cause or the next step, if its reason alone does not give them.
+func (s *session) explainDenial(report *decisionReport) {
+	switch {
+	case report.Reason == certificate.ReasonNotReviewer:
+		report.denialCause = s.describeReviewDelay()
+	case report.Reason == certificate.ReasonNoPermit && report.Kind == certificate.RequestAction:
+		report.Notes = append(report.Notes, "Check the spelling of the action and the resource, and the names and values of the parameters. "+
+			"An administrator or an auditor can read the permits with: bulwark policy show")
+	}
 }
 
 // needsHistory reports whether the history adds to result:
@@ -255,6 +267,7 @@ func (s *session) runDryRun(request *certificate.Request) (*decisionReport, erro
 	entry := &certificate.Entry{Kind: certificate.EntryRequest, Time: certificate.TimestampOf(s.client.Now()), Request: request, Decision: explanation.Decision}
 	report := newDecisionReport(entry, nil)
 	report.Notes = append(report.Notes, explanation.Diagnostics...)
+	s.explainDenial(report)
 	report.Notes = append(report.Notes, "Nothing was logged or certified.")
 	return report, nil
 }

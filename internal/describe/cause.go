@@ -57,8 +57,8 @@ func (c *Cause) Describe() string {
 // uncountedReviewTexts replace the descriptions of reasons, which speak of a request and its signer.
 var uncountedReviewTexts = map[certificate.Reason]string{
 	certificate.ReasonAlreadyReviewed:   "a later review by the same reviewer replaces it",
-	certificate.ReasonPrincipalInactive: "the reviewer is suspended or revoked",
-	certificate.ReasonKeyInactive:       "the key that signed it is suspended or revoked",
+	certificate.ReasonPrincipalInactive: "the reviewer is suspended, revoked or outside its period",
+	certificate.ReasonKeyInactive:       "the key that signed it is suspended, revoked or outside its period",
 	certificate.ReasonNotReviewer:       "the reviewer has none of the roles that the request needs now",
 	certificate.ReasonForbidden:         "a policy forbids this reviewer to review the request",
 	certificate.ReasonPolicyError:       "a policy on reviews could not be evaluated",

@@ -2,6 +2,9 @@ package doctor
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -96,13 +99,7 @@ func checkPeerPorts(ctx context.Context, self certificate.MemberID, membership *
 	errs := make([]error, len(peers))
 	var dials sync.WaitGroup
 	for i, peer := range peers {
-		dials.Go(func() {
-			connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", peer.PeerAddress)
-			errs[i] = err
-			if err == nil {
-				connection.Close()
-			}
-		})
+		dials.Go(func() { errs[i] = probePeer(ctx, peer.PeerAddress, timeout) })
 	}
 	dials.Wait()
 	ports := check{name: "peers"}
@@ -115,4 +112,21 @@ func checkPeerPorts(ctx context.Context, self certificate.MemberID, membership *
 		ports.add(LevelFailure, "%d peers accept connections from this machine, and a quorum needs %d", openCount, membership.QuorumSize()-1)
 	}
 	return ports.finish("all %d peers accept connections from this machine", len(peers))
+}
+
+// probePeer starts a TLS handshake, because a proxy or a broken link can complete that of TCP, and then pass no data.
+// Any answer will do: a peer refuses the handshake of a program that is no member.
+func probePeer(ctx context.Context, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	err = tls.Client(connection, &tls.Config{ServerName: "peer.invalid", MinVersion: tls.VersionTLS13}).HandshakeContext(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%s accepts a TCP connection, but sends no data within %s", address, timeout)
+	}
+	return nil
 }

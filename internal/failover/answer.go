@@ -98,7 +98,7 @@ func (r *Router) continueCall(call *Call, now time.Time) {
 	r.MaintainPool(now)
 	r.rankMembers(now)
 	r.scheduleTick(r.routeCall(call, now), now)
-	if call.wasShed() {
+	if call.wasShed() || call.isBacklog(now) {
 		r.markLate(call)
 		r.scheduleTick(now, now)
 	}

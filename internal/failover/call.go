@@ -27,6 +27,8 @@ type Call struct {
 	// isUrgent reports that members admit the request also in an overload.
 	isUrgent   bool
 	lastSentAt time.Time
+	// overdueAt is the first time at which a report showed the call to be overdue, or zero.
+	overdueAt time.Time
 	// shedAt is the time of the call's last refusal for overload, or zero.
 	shedAt time.Time
 
@@ -112,6 +114,16 @@ func (a *Attempt) GetEndpoint() *Endpoint { return a.endpoint }
 func (c *Call) isSubmission() bool { return c.tag != 0 }
 
 func (c *Call) wasShed() bool { return !c.shedAt.IsZero() }
+
+// isBacklog reports an ordinary submission that only an outage can have kept waiting. Many clients have such calls at its end.
+func (c *Call) isBacklog(now time.Time) bool {
+	return c.isSubmission() && !c.isUrgent && c.agreedCount == 0 && len(c.attempts) > 0 && now.Sub(c.startedAt) >= backlogAge
+}
+
+// isDueWithin reports that the call's deadline is less than duration away.
+func (c *Call) isDueWithin(duration time.Duration, now time.Time) bool {
+	return !c.deadline.IsZero() && c.deadline.Sub(now) < duration
+}
 
 func (c *Call) isActive() bool { return c.timelyElement != nil || c.queueElement != nil }
 

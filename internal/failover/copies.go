@@ -13,6 +13,12 @@ const (
 	wholePoolAge = 2 * timelyLatency
 	// firstCopyCandidateCount members are queried for a call's first copy.
 	firstCopyCandidateCount = 2
+	// On a slow council firstRoundSize members get a copy first, since each honest one spreads it to all members.
+	firstRoundSize = 2
+	// waitBound is that of docs/protocol.md under one Byzantine leader.
+	waitBound = 1200 * time.Millisecond
+	// backlogAge is the bound under ten Byzantine leaders. An older call is a retry, and so yields to new ones.
+	backlogAge = 5 * time.Second
 	// unreportedCopyInterval separates the first copies that go without a report, which saves a client with few calls the wait for one.
 	unreportedCopyInterval = 6 * time.Second
 	// urgentCopyAge is the age at which an urgent request goes to the pool in an overload.
@@ -47,7 +53,7 @@ func (r *Router) newCopier(principal string, now time.Time) copier {
 		return c
 	}
 	for _, e := range r.ranking {
-		if e.IsReady() && !e.isFrozen {
+		if e.isUsable() {
 			c.candidates = append(c.candidates, candidate{e, e.refusedAt[principal]})
 		}
 	}
@@ -76,15 +82,23 @@ func (c *copier) visitCall(call *Call) {
 	if slices.ContainsFunc(call.attempts, func(a *Attempt) bool { return a.isAnswered && !a.isFinished }) {
 		return
 	}
-	firstCopyCount := 0
+	firstCopyCount, firstRoundCount := 0, 0
 	for _, next := range c.candidates {
 		e := next.endpoint
 		notBefore := call.startedAt.Add(wholePoolAge)
 		if firstCopyCount < firstCopyCandidateCount && !call.hasTriedSite(e.member.Site) && !call.hasPromisingCopy(c.now) {
-			firstCopyCount++
+			// A member that refused in a past overload gets no first copy, so the next candidate is queried instead.
+			if call.wasShed() || !next.needsRetryWindow(call, c.now) || !c.router.timelyAt.After(next.refusedAt) {
+				firstCopyCount++
+			}
 			notBefore = call.startedAt.Add(max(c.router.getLateAge(), minCopyAge))
 		}
-		if earlier := call.findAttempt(e); earlier != nil {
+		earlier := call.findAttempt(e)
+		isInFirstRound := firstRoundCount < firstRoundSize
+		if earlier == nil || earlier != call.attempts[0] && !earlier.isFinished {
+			firstRoundCount++
+		}
+		if earlier != nil {
 			notBefore = selectLaterTime(notBefore, earlier.getRepeatTime())
 			if earlier.claimed.Claim != ClaimNothing || !earlier.isFinished && (!c.router.isLost(earlier) || !c.isOverdue(e, earlier.sentAt.Add(maxBackoff), notBefore)) {
 				continue
@@ -93,7 +107,7 @@ func (c *copier) visitCall(call *Call) {
 		if next.needsRetryWindow(call, c.now) {
 			c.sendRetry(call, next, notBefore)
 		} else {
-			c.sendCopy(call, e, notBefore)
+			c.sendCopy(call, e, notBefore, isInFirstRound)
 		}
 	}
 }
@@ -106,10 +120,11 @@ func (c *Call) hasPromisingCopy(now time.Time) bool {
 // needsRetryWindow reports that the member may have no capacity for call, which is then no withheld call but part of a backlog.
 func (next candidate) needsRetryWindow(call *Call, now time.Time) bool {
 	e := next.endpoint
-	if now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
+	if call.isBacklog(now) || now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
 		return true
 	}
-	return !call.isUrgent && (e.isOverloaded() || call.wasShed() && e.overloadedAt.After(call.startedAt))
+	// A client's first submission is no backlog, so a member whose overload has ended may get it at once.
+	return call.wasShed() && !call.isUrgent && (e.isOverloaded() || e.overloadedAt.After(call.startedAt) && call.tag > 1)
 }
 
 // isOverdue reports whether a request that reached an honest member at sentAt would have been committed, by the reports of e.
@@ -122,13 +137,13 @@ func (c *copier) isOverdue(e *Endpoint, sentAt, notBefore time.Time) bool {
 		return c.hasReached(sentAt.Add(addTolerance(r.usualLatency)))
 	case sentAt.Before(p.horizon):
 		return true
-	case p.isCongested(): // the member reports the end, if there is one
+	case p.isStalled: // the member reports the end, if there is one
 		notBefore = selectLaterTime(notBefore, p.receivedAt.Add(max(maxBackoff, p.delay)))
 	}
 	roundTrip := r.getRoundTrip(e.member.Site)
 	expectedDelay := r.getExpectedDelay(e, c.now)
 	queryAt := sentAt.Add(addTolerance(expectedDelay) - roundTrip/2 + minTickPause)
-	if expectedDelay > maxTrustedDelay && !p.isCongested() {
+	if expectedDelay > maxTrustedDelay && !p.isStalled {
 		queryAt = selectEarlierTime(queryAt, selectLaterTime(sentAt.Add(addTolerance(maxTrustedDelay)), p.receivedAt.Add(maxBackoff)))
 	}
 	c.wakeAt(r.queryLoad(e, selectLaterTime(queryAt, notBefore.Add(-roundTrip)), c.now))
@@ -144,14 +159,14 @@ func (r *Router) getArrivalTime(call *Call) time.Time {
 }
 
 // sendCopy sends a call that other members withhold, or have refused without reason.
-func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
+func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time, isInFirstRound bool) {
 	r, p := c.router, &e.stream.report
 	isFirstCopy := notBefore.Before(call.startedAt.Add(wholePoolAge))
 	window := &e.copies
 	if c.now.Sub(call.startedAt) < wholePoolAge {
 		window = &e.firstCopies
 	}
-	if !window.hasRoom(call.principal, r.getMinCopyCount(c.now), c.now) {
+	if !window.hasRoom(call.principal, r.getMinCopyCount(e, c.now), c.now) {
 		c.hasReached(call.startedAt.Add(wholePoolAge))
 		return
 	}
@@ -160,9 +175,11 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
 	if call.isUrgent && p.isOverloaded { // the report does not cover it
 		isUnheld, notBefore = true, selectLaterTime(notBefore, call.startedAt.Add(urgentCopyAge))
 	}
-	// Until the end of an overload, the call may have waited in the queue of an honest member.
-	sentAt := selectLaterTime(r.getArrivalTime(call), e.overloadedAt)
+	sentAt := r.addQueueTime(e, r.getArrivalTime(call))
 	if !isUnreported && !isUnheld && !c.isOverdue(e, sentAt, notBefore) || !c.hasReached(notBefore) {
+		return
+	}
+	if !isUnreported && !isUnheld && !c.isRoundDue(call, e, sentAt, isInFirstRound) {
 		return
 	}
 	if isUnreported {
@@ -170,6 +187,20 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time) {
 		r.suspect(call.attempts[0].endpoint, c.now)
 	}
 	window.admit(c.sendAttempt(call, e), c.now)
+}
+
+// isRoundDue takes a call from sentAt that is overdue at e. Outside the first round, e gets it once the copies of that round are overdue too,
+// or at the last time at which a copy still meets waitBound. Otherwise the calls that ten members withhold would triple the council's load.
+func (c *copier) isRoundDue(call *Call, e *Endpoint, sentAt time.Time, isInFirstRound bool) bool {
+	call.overdueAt = selectEarlierTime(call.overdueAt, c.now)
+	if isInFirstRound || call.isUrgent {
+		return true
+	}
+	delay := c.router.getExpectedDelay(e, c.now)
+	if lastAt := call.startedAt.Add(waitBound - delay); c.now.Before(lastAt) && (delay < timelyLatency || c.hasReached(lastAt.Add(-wholePoolAge))) {
+		return true
+	}
+	return c.isOverdue(e, selectLaterTime(call.overdueAt, sentAt.Add(addTolerance(delay))), c.now)
 }
 
 // allowsUnreportedCopy reports that the client has few calls, and one of two tokens, each of which returns after unreportedCopyInterval.
@@ -181,14 +212,14 @@ func (r *Router) allowsUnreportedCopy(e *Endpoint, now time.Time) bool {
 func (c *copier) sendRetry(call *Call, next candidate, notBefore time.Time) {
 	r, e := c.router, next.endpoint
 	window := &e.retries
-	if !call.deadline.IsZero() && call.deadline.Sub(c.now) < r.getTargetLatency()+timelyLatency {
+	if call.isDueWithin(max(r.getTargetLatency(), r.usualLatency)+timelyLatency, c.now) {
 		return
 	}
 	notBefore = selectLaterTime(notBefore, next.refusedAt.Add(refusalPause))
 	if call.countRunning() > 0 {
 		notBefore = selectLaterTime(notBefore, call.lastSentAt.Add(maxBackoff))
 	}
-	isTrial := e.isOverloaded() || window.size < 1 || window.servedAt.Before(selectLaterTime(next.refusedAt, e.overloadedAt))
+	isTrial := window.size < 1 || window.servedAt.Before(selectLaterTime(next.refusedAt, e.overloadedAt))
 	if isTrial { // members take turns, since a faulty one may withhold every trial
 		notBefore = selectLaterTime(notBefore, r.trials.getNextTrialTime())
 		notBefore = selectLaterTime(notBefore, window.usedAt.Add(2*r.trials.getNextTrialTime().Sub(r.trials.trialAt)))

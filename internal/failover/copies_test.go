@@ -33,6 +33,22 @@ func TestCopyWaitsForTheDelayThatItsMemberReports(t *testing.T) {
 	require.Equal(t, "attempts after the delay", len(call.attempts), 3)
 }
 
+func TestSlowCouncilGetsCopiesInTwoRounds(t *testing.T) {
+	for name, testCase := range map[string]struct{ delay, secondRoundAge time.Duration }{
+		"once the first copies are overdue": {200 * time.Millisecond, 2 * addTolerance(200*time.Millisecond)},
+		"in time for the bound":             {400 * time.Millisecond, waitBound - 400*time.Millisecond - wholePoolAge},
+		"beyond the bound":                  {600 * time.Millisecond, 2 * addTolerance(600*time.Millisecond)},
+	} {
+		c := newTestClient(t, "a", "b", "c", "d")
+		c.setReports(&bulwarkv1.LoadReport{DelayMs: uint32(testCase.delay.Milliseconds())})
+		call := c.startSubmission("engineer")
+		c.runFor(testCase.secondRoundAge - stepMargin)
+		require.Equal(t, name+": attempts after the first round", len(call.attempts), 1+firstRoundSize)
+		c.runFor(4 * stepMargin)
+		require.Equal(t, name+": attempts after the second round", len(call.attempts), 4)
+	}
+}
+
 func TestFalseReportsKeepNoCopyFromTheHonestMember(t *testing.T) {
 	for name, lie := range map[string]*bulwarkv1.LoadReport{
 		"stall":    {IsStalled: true},
@@ -105,6 +121,23 @@ func TestCallsWithheldDuringAnOverloadAreCopiedSoonAfterIt(t *testing.T) {
 	require.Equal(t, "copies after the overload", m.submissionCount, callCount)
 }
 
+// Floods beside a high honest load keep the members overloaded for as long as they last.
+func TestWithheldCallsGoToThePoolInALastingOverload(t *testing.T) {
+	const callCount = minCopyCount
+	for usualLatency, queueTime := range map[time.Duration]time.Duration{0: maxQueueTime, wholePoolAge: 2 * wholePoolAge, time.Minute: maxQueueTime} {
+		c := newTestClient(t, "a", "b", "c")
+		c.usualLatency = usualLatency
+		c.setReports(&bulwarkv1.LoadReport{IsOverloaded: true})
+		for range callCount {
+			c.startSubmission("engineer")
+		}
+		c.runFor(queueTime)
+		require.Equal(t, "submissions within "+queueTime.String(), c.countSubmissions(), callCount)
+		c.runFor(wholePoolAge)
+		require.Equal(t, "submissions after "+queueTime.String(), c.countSubmissions(), 3*callCount)
+	}
+}
+
 func TestCopiesAtAFaultyMemberAreBoundedAndSharedBetweenPrincipals(t *testing.T) {
 	c := newTestClient(t, "a", "b")
 	for range 1000 {
@@ -156,4 +189,17 @@ func TestOnlyTwoCopiesGoWithoutAReport(t *testing.T) {
 		require.Equal(t, "attempts", len(call.attempts), expectedCount)
 		c.FinishCall(call, c.now)
 	}
+}
+
+// The caller handles an answer later than the stream's reader, which may have closed the stream by then.
+func TestAnswerToACopyCountsAfterItsStreamHasClosed(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	call := c.startSubmission("engineer")
+	c.runFor(timelyLatency + stepMargin)
+	require.Equal(t, "attempts", len(call.attempts), 2)
+	copied := call.attempts[1]
+	require.Equal(t, "the copy has a slot of the copy window", copied.isInCopyWindow(), true)
+	c.CloseStream(copied.endpoint.stream, errors.New("connection reset"), c.now)
+	_, isFinal := c.RecordAnswer(copied, Answer{Value: "certificate"}, c.now)
+	require.Equal(t, "the answer is final", isFinal, true)
 }

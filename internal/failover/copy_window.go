@@ -3,7 +3,7 @@ package failover
 import "time"
 
 const (
-	// Before any copy has succeeded, a member may hold those of the calls that start within minCopyAge, within these limits.
+	// Before any copy has succeeded, a member may hold those of the calls that start within minCopyAge or twice its delay, within these limits.
 	minCopyCount        = 8
 	maxInitialCopyCount = 64
 	// Retries may lengthen the council's queue up to queuedLatencyFactor times its lowest recent latency, within these limits.
@@ -107,19 +107,19 @@ func (r *Router) recordService(a *Attempt, now time.Time) {
 	target := r.getTargetLatency() + r.getRoundTrip(e.member.Site)
 	switch {
 	case a.isInCopyWindow():
-		a.window.resize(computeGrowthFactor(latency, max(target, a.expectedLatency)), float64(r.getMinCopyCount(now)))
+		a.window.resize(computeGrowthFactor(latency, max(target, a.expectedLatency)), float64(r.getMinCopyCount(e, now)))
 	case a.window == &e.repeats:
 		e.repeats.resize(maxGrowthFactor, 1)
 	case !a.call.isSubmission() || a.window == nil && len(a.call.attempts) > 1:
-	case latency >= target:
-		e.retries.resize(computeGrowthFactor(latency, target), 1)
 	default:
 		growthFactor := computeGrowthFactor(latency, target)
 		if a.window == nil {
 			growthFactor = max(growthFactor, minNewCallGrowthFactor)
 		}
 		e.retries.resize(growthFactor, 1)
-		e.retries.servedAt, r.trials.failureCount = now, 0
+		if growthFactor > 1 {
+			e.retries.servedAt, r.trials.failureCount = now, 0
+		}
 	}
 	a.releaseSlot()
 	if r.lateCalls.backlogs.Len() > 0 {
@@ -150,8 +150,8 @@ func (c *callRate) countRecent(now time.Time) int {
 }
 
 // getMinCopyCount lets one member take over all calls from the others, even before its first copy has succeeded.
-func (r *Router) getMinCopyCount(now time.Time) int {
-	count := int(time.Duration(r.callRate.countRecent(now)) * minCopyAge / wholePoolAge)
+func (r *Router) getMinCopyCount(e *Endpoint, now time.Time) int {
+	count := int(time.Duration(r.callRate.countRecent(now)) * max(minCopyAge, 2*r.getExpectedDelay(e, now)) / wholePoolAge)
 	return min(max(count, minCopyCount), maxInitialCopyCount)
 }
 

@@ -5,6 +5,7 @@
 //  3. Windows bound the copies and the retries at each member (copy_window.go), and the calls of the client (window.go).
 //     In an overload the submissions go in batches (stream.go).
 //  4. A member that does not answer a probe is frozen, and its connection is soon replaced (liveness.go).
+//     Another stands in for it once calls wait (spares.go).
 //  5. Members are ranked by their latency, and penalized for a call that needed another member (selector.go).
 //
 // A [Router] is a deterministic state machine. It has no goroutine, lock, socket, clock or

@@ -1,10 +1,16 @@
 package failover
 
-import "time"
+import (
+	"time"
+
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
 
 const (
 	// minProbeTimeout is the time, beyond the round trip, in which a member must answer a probe.
 	minProbeTimeout = timelyLatency / 2
+	// A query waits behind the submissions on its stream, so each beyond one full message adds submissionReadTime to that.
+	submissionReadTime = 500 * time.Microsecond
 	// reconnectTimeout is the time after which a connection without an answer to a probe is replaced.
 	reconnectTimeout = 3 * time.Second
 	// unneededConnectionDelay is added for a member that no call needs.
@@ -24,6 +30,8 @@ type liveness struct {
 	// probedAt is zero unless a probe is in progress.
 	probedAt  time.Time
 	isPinging bool
+	// queuedCount is the number of those submissions for the probe in progress.
+	queuedCount int
 	// probeLag is the time beyond the round trip that the last probe took. It includes the waits for both machines' cores.
 	probeLag time.Duration
 	// reconnectAt is the time at which the probe's connection is replaced, or zero until that is drawn.
@@ -35,10 +43,11 @@ func (e *Endpoint) hasAttempts() bool {
 }
 
 func (e *Endpoint) sendProbe(now time.Time) {
-	e.probedAt, e.reconnectAt = now, time.Time{}
+	e.probedAt, e.reconnectAt, e.queuedCount = now, time.Time{}, 0
 	switch {
 	case e.IsReady() && !e.stream.report.receivedAt.IsZero():
 		e.stream.isQueryDue, e.stream.report.queriedAt = true, now
+		e.queuedCount = max(e.stream.unanswered.length-bulwarkv1.MaxSubmissionCount, 0)
 		e.stream.sender.Wake()
 	case (e.stream == nil || e.IsReady()) && !e.isPinging: // the first message of a new stream has a report
 		e.isPinging = true
@@ -141,7 +150,7 @@ func (r *Router) checkFrozen(e *Endpoint, now time.Time) time.Time {
 	if e.isFrozen {
 		return time.Time{}
 	}
-	timeout := r.getRoundTrip(e.member.Site) + max(minProbeTimeout, 2*e.probeLag)
+	timeout := r.getRoundTrip(e.member.Site) + max(minProbeTimeout, 2*e.probeLag) + submissionReadTime*time.Duration(e.queuedCount)
 	if !e.IsReady() {
 		timeout += readTimeout // for a handshake
 	}

@@ -18,6 +18,20 @@ func TestCallsLeaveAFrozenMemberInAStall(t *testing.T) {
 	require.Equal(t, "submissions at the site that answers", c.members[2].submissionCount, 2)
 }
 
+// Moving a gateway's backlog from one busy member to the next was a third of the submissions in an overload.
+func TestMemberGetsTimeToReadTheSubmissionsAheadOfAProbe(t *testing.T) {
+	const queuedCount = 1000
+	c := newTestClient(t, "a", "b")
+	c.members[0].loadReport, c.members[1].loadReport = nil, &bulwarkv1.LoadReport{IsStalled: true}
+	for range bulwarkv1.MaxSubmissionCount + queuedCount {
+		c.startSubmission("engineer")
+	}
+	c.runFor(timelyLatency + queuedCount*submissionReadTime)
+	require.Equal(t, "isFrozen while it may be reading", c.endpoints[0].isFrozen, false)
+	c.runFor(timelyLatency)
+	require.Equal(t, "isFrozen afterwards", c.endpoints[0].isFrozen, true)
+}
+
 // To a client that is short of CPU or cut off, all members are equally silent.
 func TestSilenceOfAllMembersCausesNoCopyAndReplacesTheConnections(t *testing.T) {
 	c := newTestClient(t, "a", "b", "c")

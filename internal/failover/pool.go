@@ -7,9 +7,8 @@ import (
 )
 
 // pool is the state of the members to which the client keeps streams: f + 1 of
-// them, so that one is honest, spread over all sites. The set is fixed, and a
-// failed member is not replaced. A failover then waits for no handshake, and a
-// thousand clients that lose a site start none.
+// them, so that one is honest, spread over all sites. The set is fixed. A failover then waits
+// for no handshake, and a thousand clients that lose a site start none unless their calls wait (spares.go).
 //
 // A new client is cold, and connects only to its nearest member, because most
 // processes make one request. It becomes warm after a failure or timelyLatency.
@@ -70,23 +69,14 @@ func (r *Router) MaintainPool(now time.Time) {
 		r.MarkWarm()
 	}
 	knowsSite := len(r.endpoints) > 0 && r.endpoints[0].member.Site == r.site
-	isPoolReady, hasSpare := false, false
-	for i, e := range r.endpoints { // the pool comes first
-		switch {
-		case e.isPooled:
-			isPoolReady = isPoolReady || e.IsReady()
-			if p.isWarm || i == 0 || !knowsSite && e.indexInSite == 0 {
-				r.openStream(e, now)
-			}
-		case e.stream != nil && isPoolReady && e.stream.unanswered.length == 0:
-			r.CloseStream(e.stream, ErrIdle, now)
-		default:
-			hasSpare = hasSpare || e.stream != nil
+	for i, e := range r.endpoints {
+		if e.isPooled && (p.isWarm || i == 0 || !knowsSite && e.indexInSite == 0) {
+			r.openStream(e, now)
 		}
 	}
 	// This client's network may reach no member of the pool.
-	if others := r.endpoints[min(p.size, len(r.endpoints)):]; !isPoolReady && !hasSpare && p.hasFailure && len(others) > 0 {
-		r.openStream(others[r.random.IntN(len(others))], now)
+	if r.closeSurplusSpares(now) > 0 && p.hasFailure && !slices.ContainsFunc(r.endpoints, (*Endpoint).isReadyOrSpare) {
+		r.openSpare(now)
 	}
 }
 

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// A call may exceed a member's delay by minTolerance and a quarter of that delay, up to timelyLatency.
 	minTolerance = 20 * time.Millisecond
+	// maxQueueTime exceeds the 800 ms of work that an overloaded member holds before it refuses more.
+	maxQueueTime = time.Second
 	// maxReportedDelay bounds what a faulty member's report can add to a time.
 	maxReportedDelay = time.Minute
 )
@@ -30,6 +33,16 @@ type report struct {
 func (p *report) isCongested() bool { return p.isStalled || p.isOverloaded }
 
 func (e *Endpoint) isOverloaded() bool { return e.stream != nil && e.stream.report.isOverloaded }
+
+// addQueueTime returns the time by which an honest member has spread or refused a request from arrivedAt, by the reports of e.
+// Their delay does not cover the wait in an origin's queue, which only an overload causes, and which the client's other calls share.
+func (r *Router) addQueueTime(e *Endpoint, arrivedAt time.Time) time.Time {
+	latestAt := arrivedAt.Add(min(cmp.Or(2*r.usualLatency, maxQueueTime), maxQueueTime))
+	if e.isOverloaded() {
+		return latestAt
+	}
+	return selectEarlierTime(selectLaterTime(arrivedAt, e.overloadedAt), latestAt)
+}
 
 // addTolerance returns the age at which a call is overdue, if the council has the given delay.
 func addTolerance(delay time.Duration) time.Duration {
@@ -54,8 +67,11 @@ func (r *Router) recordReport(e *Endpoint, received *bulwarkv1.LoadReport, now t
 	}
 }
 
-// getExpectedDelay returns the delay that e would probably report now.
+// getExpectedDelay returns the delay that e would probably report now, or 0 if it has no stream.
 func (r *Router) getExpectedDelay(e *Endpoint, now time.Time) time.Duration {
+	if e.stream == nil {
+		return 0
+	}
 	p := &e.stream.report
 	switch {
 	case now.Sub(p.receivedAt) > scoreMemory:

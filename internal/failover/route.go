@@ -16,7 +16,7 @@ const (
 // routeCall keeps as many attempts running as call needs answers, at members that it has not tried, or else again at
 // those that it has. It returns the time at which that number may change, or zero.
 func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
-	if call.isWaitingForInvitation(r.membership.FaultLimit()) {
+	if call.isBacklog(now) || call.isWaitingForInvitation(r.membership.FaultLimit()) {
 		return time.Time{}
 	}
 	missingCount, dueAt := r.countMissingAttempts(call, now)

@@ -51,6 +51,8 @@ type selector struct {
 	ownLag time.Duration
 	// slowAt is the last time at which the median of the members' delays was at least timelyLatency.
 	slowAt time.Time
+	// recoveredAt is the end of the last slow period. The latency of an earlier call says nothing about its member.
+	recoveredAt time.Time
 	// lagProbedAt is the time of the last probe of refreshOwnLag.
 	lagProbedAt time.Time
 	delayBuffer []time.Duration
@@ -64,6 +66,8 @@ type history struct {
 	// penalty runs from penalizedAt.
 	penalty     time.Duration
 	penalizedAt time.Time
+	// failedCallCount counts the calls that the member has failed from penalizedAt on.
+	failedCallCount int
 	// suspectedAt is the last time at which it lagged, or one of its calls needed a copy.
 	suspectedAt time.Time
 	// readAt is the time of the last answer to a read, whose connection stays open for IdleTimeout.
@@ -95,10 +99,10 @@ func (r *Router) suspect(e *Endpoint, now time.Time) {
 // isLagging reports that e holds a submission for much longer than is usual. Sending new calls elsewhere costs no copy.
 func (r *Router) isLagging(e *Endpoint, now time.Time) bool {
 	oldest := e.stream.unanswered.first
-	if oldest == nil || e.isOverloaded() {
+	if oldest == nil {
 		return false
 	}
-	arrivedAt := oldest.sentAt.Add(r.getRoundTrip(e.member.Site) + r.getOwnHoldTime())
+	arrivedAt := r.addQueueTime(e, oldest.sentAt.Add(r.getRoundTrip(e.member.Site)+r.getOwnHoldTime()))
 	if arrivedAt.Before(r.horizon) {
 		return now.Sub(arrivedAt) > r.overdueAge && now.Sub(oldest.sentAt) >= minCopyAge
 	}
@@ -116,10 +120,10 @@ func (r *Router) combineReports(now time.Time) {
 		delays = append(delays, r.getExpectedDelay(e, now))
 		r.horizon = selectLaterTime(r.horizon, e.stream.report.horizon)
 	}
-	if r.GetOwnDelay() > 0 {
-		r.window.MarkOverloaded(max(r.usualLatency, r.GetOwnDelay()), now)
-	}
 	slices.Sort(delays)
+	if r.GetOwnDelay() > 0 { // a faulty member can raise the highest delay, and so the limit, but not lower it
+		r.window.MarkOverloaded(max(r.usualLatency, r.GetOwnDelay()), delays[len(delays)-1], now)
+	}
 	if len(delays) > 0 {
 		r.overdueAge, r.delayBuffer = addTolerance(delays[len(delays)/2]), delays
 	}
@@ -164,7 +168,7 @@ func (r *Router) rankMembers(now time.Time) {
 			continue
 		}
 		r.ranking = append(r.ranking, e)
-		isAnyUnpenalized = isAnyUnpenalized || !e.isFrozen && e.IsReady() && !now.Before(e.getPenaltyEnd())
+		isAnyUnpenalized = isAnyUnpenalized || e.isUsable() && !now.Before(e.getPenaltyEnd())
 	}
 	r.combineReports(now)
 	for _, e := range r.ranking {
@@ -177,7 +181,7 @@ func (r *Router) rankMembers(now time.Time) {
 			}
 			e.suspectedAt = now
 		}
-		if e.isFrozen || e.isSuspect(now) {
+		if e.isFrozen || now.Sub(e.suspectedAt) < wholePoolAge || e.isSuspect(now) && r.countFailedCalls(e.member.Site, now) > 1 {
 			r.suspectSites = append(r.suspectSites, e.member.Site)
 		}
 	}
@@ -194,6 +198,16 @@ func (r *Router) rankMembers(now time.Time) {
 	}
 }
 
+// countFailedCalls returns the calls for which the members of site have their current penalties. One call is no reason to leave a site.
+func (r *Router) countFailedCalls(site string, now time.Time) (count int) {
+	for _, e := range r.ranking {
+		if e.member.Site == site && now.Before(e.getPenaltyEnd()) {
+			count += e.failedCallCount
+		}
+	}
+	return count
+}
+
 // startSearch takes an overdue call at the preferred member. For wholePoolAge, a member that serves a call then ranks above the others.
 func (r *Router) startSearch(now time.Time) {
 	if now.Sub(r.withheldAt) >= wholePoolAge {
@@ -208,7 +222,7 @@ func (r *Router) findUntestedMember(now time.Time) *Endpoint {
 		return nil
 	}
 	for _, e := range r.ranking {
-		if e.IsReady() && !e.isFrozen && !e.hasAttempts() && e.waitingSince.Before(r.withheldAt) && !slices.Contains(r.suspectSites, e.member.Site) {
+		if e.isUsable() && !e.hasAttempts() && e.waitingSince.Before(r.withheldAt) && !slices.Contains(r.suspectSites, e.member.Site) {
 			return e
 		}
 	}
@@ -223,7 +237,7 @@ func (r *Router) updateRanking(call *Call, now time.Time) {
 	// No member is shown to be at fault unless a later attempt has succeeded promptly.
 	isPrompt := !call.isSubmission() || latency <= max(r.overdueAge+r.getRoundTrip(last.endpoint.member.Site), timelyLatency)
 	for _, a := range call.attempts {
-		if isPrompt && a.hasFailedCall(r.overdueAge, now) {
+		if isPrompt && r.hasFailedCall(a, now) {
 			a.endpoint.penalize(now)
 			r.rankedAt = time.Time{}
 		}
@@ -237,19 +251,23 @@ func (r *Router) updateRanking(call *Call, now time.Time) {
 	r.recordCouncilLatency(max(latency-r.getRoundTrip(last.endpoint.member.Site), 1), len(call.attempts) == 1, now)
 	call.growthFactor = computeGrowthFactor(now.Sub(first.sentAt)-r.getRoundTrip(first.endpoint.member.Site), r.getTargetLatency())
 	r.servedSentAt = selectLaterTime(r.servedSentAt, call.lastSentAt)
-	if first.wasReady && first.err == nil && now.Sub(first.sentAt) < timelyLatency+r.getRoundTrip(first.endpoint.member.Site) {
+	if first.wasReady && first.err == nil && !first.sentAt.Before(r.recoveredAt) && now.Sub(first.sentAt) < timelyLatency+r.getRoundTrip(first.endpoint.member.Site) {
 		r.recordLatency(first.endpoint, now.Sub(first.sentAt), now)
 	}
 }
 
 // hasFailedCall reports whether a was late or failed in a call that succeeded. An honest member
 // can fail with a proof from just before a membership change, and in a read by lagging.
-func (a *Attempt) hasFailedCall(overdueAge time.Duration, now time.Time) bool {
+func (r *Router) hasFailedCall(a *Attempt, now time.Time) bool {
 	switch {
 	case a.err != nil:
 		return a.wasReady && !errors.Is(a.err, certificate.ErrSupersededMembership) && (a.call.isSubmission() || a.claimed.Claim == ClaimNothing)
 	case a.call.isSubmission():
-		return a.call.lastSentAt.Sub(a.sentAt) >= minCopyAge && now.Sub(a.sentAt) > overdueAge
+		// A success that follows the copies sooner than the council can serve one is that of a.
+		servedBy := now.Add(-r.minLatency.getMinimum() * 3 / 4)
+		return now.Sub(a.sentAt) > r.overdueAge && slices.ContainsFunc(a.call.attempts, func(later *Attempt) bool {
+			return later.sentAt.Sub(a.sentAt) >= minCopyAge && !later.sentAt.After(servedBy)
+		})
 	}
 	return !a.isFinished && now.After(a.sentAt.Add(max(a.call.plan.HedgeDelay, readTimeout)))
 }
@@ -268,7 +286,7 @@ func (r *Router) recordCouncilLatency(latency time.Duration, isExact bool, now t
 	// The scores are from a slow period, unless the reports show that only the preferred member was slow.
 	wasSlow := r.usualLatency >= timelyLatency && now.Sub(r.slowAt) < scoreMemory || r.usualLatency >= scaleDuration(timelyLatency, lateFactor)
 	if latency < timelyLatency && wasSlow {
-		r.usualLatency = 0
+		r.usualLatency, r.recoveredAt = 0, now
 		for _, e := range r.endpoints {
 			e.penalty, e.measuredAt = 0, time.Time{}
 		}
@@ -297,8 +315,10 @@ func (h *history) endPenalty(now time.Time) {
 
 func (h *history) penalize(now time.Time) {
 	if now.Before(h.getPenaltyEnd()) {
+		h.failedCallCount++
 		return
 	}
+	h.failedCallCount = 1
 	if now.Sub(h.getPenaltyEnd()) > maxPenalty {
 		h.penalty = 0
 	}

@@ -3,6 +3,8 @@ package failover
 import (
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestSwitchingRule(t *testing.T) {
@@ -13,7 +15,11 @@ func TestSwitchingRule(t *testing.T) {
 		"nearest":             {func(*Router, []*Endpoint) {}, 0},
 		"within the margin":   {func(r *Router, e []*Endpoint) { r.selector.preferred = e[2] }, 2},
 		"connecting":          {func(_ *Router, e []*Endpoint) { e[0].stream.isReady = false }, 1},
-		"site with a penalty": {func(_ *Router, e []*Endpoint) { e[0].penalize(testTime) }, 2},
+		"site with a penalty": {func(_ *Router, e []*Endpoint) { e[0].penalize(testTime) }, 1},
+		"site with two penalties": {func(_ *Router, e []*Endpoint) {
+			e[0].penalize(testTime)
+			e[1].penalize(testTime)
+		}, 2},
 		"site with a suspect": {func(r *Router, e []*Endpoint) { r.suspect(e[0], testTime) }, 2},
 		"penalties for all": {func(_ *Router, e []*Endpoint) {
 			for i := range e {
@@ -34,6 +40,29 @@ func TestSwitchingRule(t *testing.T) {
 			t.Errorf("%s: member %d is not preferred", name, testCase.expectedIndex)
 		}
 	}
+}
+
+func TestOnlyASuccessThatACopyCanHaveCausedPenalizesTheFirstMember(t *testing.T) {
+	const councilLatency = 60 * time.Millisecond
+	for timeAfterCopy, expectsPenalty := range map[time.Duration]bool{councilLatency / 2: false, councilLatency: true} {
+		c := newTestClient(t, "a", "b")
+		c.minLatency.addSample(councilLatency, c.now)
+		call := c.startSubmission("engineer")
+		c.runFor(timelyLatency + stepMargin)
+		require.Equal(t, "attempts", len(call.attempts), 2)
+		c.now = call.lastSentAt.Add(timeAfterCopy)
+		c.RecordAnswer(c.ReceiveAnswer(c.endpoints[0].stream, call.tag, c.now), Answer{}, c.now)
+		require.Equal(t, "a penalty after "+timeAfterCopy.String(), c.endpoints[0].penalty > 0, expectsPenalty)
+	}
+}
+
+func TestLastCallOfAStallLeavesItsMemberPreferred(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	call := c.startSubmission("engineer")
+	c.now, c.usualLatency = c.now.Add(timelyLatency-stepMargin), 3*timelyLatency
+	c.RecordAnswer(c.ReceiveAnswer(c.endpoints[0].stream, call.tag, c.now), Answer{}, c.now)
+	c.rankMembers(c.now)
+	require.Equal(t, "the first member is preferred", c.preferred == c.endpoints[0], true)
 }
 
 func TestPenaltyDoublesUntilMemberBehaves(t *testing.T) {

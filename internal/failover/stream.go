@@ -33,6 +33,7 @@ var (
 type Stream struct {
 	endpoint *Endpoint
 	sender   Sender
+	openedAt time.Time
 
 	// isReady is set by the member's first message. Submissions do not wait for it.
 	isReady bool
@@ -102,7 +103,7 @@ func (r *Router) openStream(e *Endpoint, now time.Time) {
 	if e.stream != nil || now.Before(e.retryAt) || r.isClosed {
 		return
 	}
-	e.stream = &Stream{endpoint: e, byTag: map[uint64]*Attempt{}}
+	e.stream = &Stream{endpoint: e, openedAt: now, byTag: map[uint64]*Attempt{}}
 	e.stream.sender = e.connection.OpenStream(e.stream)
 	r.rankedAt = time.Time{}
 }

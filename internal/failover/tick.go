@@ -90,7 +90,11 @@ func (r *Router) Tick(now time.Time) {
 		}
 	}
 	pause, servedPrincipals := minTickPause+min(r.usualLatency/tickPauseDivisor, timelyLatency/2), []string(nil)
+	var oldestStart time.Time
 	for principal, calls := range r.lateCalls.backlogs.All() {
+		if oldest := getFirstCall(calls); oldest.isSubmission() {
+			oldestStart = selectEarlierTime(oldestStart, oldest.startedAt)
+		}
 		nextAt, hasCopied := r.visitLateCalls(principal, calls, now)
 		if hasCopied {
 			servedPrincipals = append(servedPrincipals, principal)
@@ -100,6 +104,9 @@ func (r *Router) Tick(now time.Time) {
 	}
 	for _, principal := range servedPrincipals {
 		r.lateCalls.backlogs.EndTurn(principal)
+	}
+	if !oldestStart.IsZero() {
+		dueAt = selectEarlierTime(dueAt, r.completePool(oldestStart, now))
 	}
 	r.pausedUntil = now.Add(pause)
 	r.scheduleTick(dueAt, now)

@@ -1,6 +1,9 @@
 package failover
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // maxActiveCallCount bounds the submissions that are at members or on their way.
 // It carries 30,000 requests/s at a latency of 60 ms.
@@ -9,11 +12,13 @@ const maxActiveCallCount = 2048
 // minBacklogCallCount calls that have waited may be active at any latency, so that new calls do not starve them.
 const minBacklogCallCount = 64
 
-// While its whole pool answers late, a client has as many calls active as have succeeded in the last overloadLatency, and at least minActiveCallCount.
-// The queues of a thousand clients then add up to about that latency. Otherwise every call would time out in them.
+// While its whole pool answers late, a client has as many calls active as succeed in overloadLatency and the council's delay, and at least
+// minActiveCallCount. The queues of a thousand clients then add up to about overloadLatency. Otherwise every call would time out in them.
 const (
 	overloadLatency    = 500 * time.Millisecond
 	minActiveCallCount = 4
+	// successDecay is the factor by which the estimate of the successes may fall in each overloadLatency, so that a stall does not close the window.
+	successDecay = 0.75
 )
 
 // Window admits submissions. Without it, an overloaded client would copy its
@@ -29,35 +34,37 @@ type Window struct {
 	// reservedCount is the number of slots that only new calls may take.
 	reservedCount float64
 
-	// hasOverloadBacklog reports that calls have waited since an overload. Many clients may have such a backlog, so minBacklogCallCount does not apply.
+	// hasOverloadBacklog reports that calls have waited since an overload. Many clients may have such a backlog,
+	// so each may then have only as many of those calls active as new ones, in place of minBacklogCallCount.
 	hasOverloadBacklog bool
 	// overloadedUntil ends the lower limit of an overload.
 	overloadedUntil time.Time
 	// Until then, a call gets no slot within minRemainingTime of its deadline.
 	minRemainingTime time.Duration
-	// The counts are those of the successes in the period of overloadLatency from periodStart, and in the one before.
-	periodStart                        time.Time
-	successCount, previousSuccessCount int
+	councilDelay     time.Duration
+	// successCount counts the successes in the period of overloadLatency from periodStart. peakSuccessCount is the highest of the earlier periods, after successDecay.
+	periodStart                    time.Time
+	successCount, peakSuccessCount float64
 }
 
-// MarkOverloaded reports that the whole pool answers late, and that calls take about latency.
-func (w *Window) MarkOverloaded(latency time.Duration, now time.Time) {
+// MarkOverloaded reports that the whole pool answers late, and that calls take about latency, of which councilDelay is not the client's.
+func (w *Window) MarkOverloaded(latency, councilDelay time.Duration, now time.Time) {
 	w.overloadedUntil, w.minRemainingTime = now.Add(overloadLatency/2), min(2*latency, 2*overloadLatency)
+	w.councilDelay = councilDelay
 }
 
 // updateLimit returns the number of slots.
 func (w *Window) updateLimit(now time.Time) int {
-	switch age := now.Sub(w.periodStart); {
-	case age >= 2*overloadLatency:
-		w.periodStart, w.successCount, w.previousSuccessCount = now, 0, 0
-	case age >= overloadLatency:
-		w.periodStart, w.successCount, w.previousSuccessCount = w.periodStart.Add(overloadLatency), 0, w.successCount
+	if periodCount := now.Sub(w.periodStart) / overloadLatency; periodCount > 0 {
+		w.peakSuccessCount = max(w.successCount, w.peakSuccessCount*successDecay) * math.Pow(successDecay, float64(periodCount-1))
+		w.periodStart, w.successCount = now, 0
 	}
 	if !now.Before(w.overloadedUntil) {
 		w.hasOverloadBacklog = w.hasOverloadBacklog && w.waiting.backlogs.Len() > 0
 		return maxActiveCallCount
 	}
-	limit := min(max(w.successCount, w.previousSuccessCount, minActiveCallCount), maxActiveCallCount)
+	servedCount := max(w.successCount, w.peakSuccessCount) * (1 + w.councilDelay.Seconds()/overloadLatency.Seconds())
+	limit := min(max(int(servedCount), minActiveCallCount), maxActiveCallCount)
 	w.hasOverloadBacklog, w.reservedCount = true, float64(maxActiveCallCount-limit)
 	return limit
 }
@@ -95,7 +102,7 @@ func (w *Window) Release(call *Call, now time.Time) {
 		if next == nil {
 			return
 		}
-		if w.isTooLate(next, now) {
+		if w.isTooLate(next, now) || next.isDueWithin(min(now.Sub(next.startedAt), overloadLatency), now) {
 			continue
 		}
 		w.admit(next)
@@ -108,14 +115,14 @@ func (w *Window) Release(call *Call, now time.Time) {
 func (w *Window) hasRoomForBacklog() bool {
 	freeCount, minCount := maxActiveCallCount-w.CountActive(), minBacklogCallCount
 	if w.hasOverloadBacklog {
-		minCount = 1
+		minCount = min(max(w.activeCount-w.backlogCount, 1), minCount)
 	}
 	return freeCount > int(w.reservedCount) || freeCount > 0 && w.backlogCount < minCount
 }
 
 // isTooLate reports that call would probably time out in the overload, after it had used the capacity of one that would not.
 func (w *Window) isTooLate(call *Call, now time.Time) bool {
-	return now.Before(w.overloadedUntil) && !call.deadline.IsZero() && call.deadline.Sub(now) < w.minRemainingTime
+	return now.Before(w.overloadedUntil) && call.isDueWithin(w.minRemainingTime, now)
 }
 
 // Acquire gives call a slot, or else reports false. Release wakes the call when it gets one, unless it is too near its deadline.

@@ -35,6 +35,8 @@ const (
 	// Clients connect warmUpInterval apart, and the last has warmUpTime to finish.
 	warmUpInterval = 3 * time.Millisecond
 	warmUpTime     = 250 * time.Millisecond
+	// warmUpConcurrency bounds the clients that connect at one time. One at a time would spend the setup time on round trips.
+	warmUpConcurrency = 8
 )
 
 // Load describes the requests of a run.
@@ -131,12 +133,18 @@ func (c *clientSide) connectClients(ctx context.Context, sites []string, newDial
 	defer cancel()
 	// A client opens one connection at first, and the others at a later call.
 	for range 2 {
+		var group errgroup.Group
+		group.SetLimit(warmUpConcurrency)
 		for _, siteClient := range c.clients {
-			if err := errors.Join(siteClient.WaitReady(ctx), wait.Sleep(ctx, warmUpInterval)); err != nil {
-				return fmt.Errorf("connect a client of site %s: %w", siteClient.Site, err)
-			}
+			group.Go(func() error {
+				if err := siteClient.WaitReady(ctx); err != nil {
+					return fmt.Errorf("connect a client of site %s: %w", siteClient.Site, err)
+				}
+				return nil
+			})
+			time.Sleep(warmUpInterval)
 		}
-		if err := wait.Sleep(ctx, warmUpTime); err != nil {
+		if err := cmp.Or(group.Wait(), wait.Sleep(ctx, warmUpTime)); err != nil {
 			return err
 		}
 	}

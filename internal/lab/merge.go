@@ -35,7 +35,7 @@ type MachineOutputs struct {
 func MergeReports(ctx context.Context, membership *certificate.Membership, load *Load, origin time.Time, outputs MachineOutputs) (*Summary, error) {
 	members, records := outputs.Members, outputs.Records
 	for _, machine := range members {
-		if phaseCount := len(load.listBoundaries()) - 1; len(machine.Phases) != phaseCount || len(machine.Injections) != len(load.Faults) {
+		if phaseCount := len(load.ListBoundaries()) - 1; len(machine.Phases) != phaseCount || len(machine.Injections) != len(load.Faults) {
 			return nil, fmt.Errorf("the report of members %v has %d phases and %d faults, expected %d and %d",
 				machine.IDs, len(machine.Phases), len(machine.Injections), phaseCount, len(load.Faults))
 		}
@@ -78,8 +78,12 @@ func MergeReports(ctx context.Context, membership *certificate.Membership, load 
 			return nil, err
 		}
 	}
-	summary.QuorumSide = summarizeQuorumSide(outputs, listCutOffs(injections, membership, origin), load)
+	cutOffs := listCutOffs(injections, membership, origin)
+	summary.QuorumSide, summary.Seconds = summarizeQuorumSide(outputs, cutOffs, load), load.summarizeSeconds(outputs, cutOffs, origin)
 	summary.ViewChanges = explainViewChanges(measurements.viewChanges, members, injections, origin)
+	for index, change := range summary.ViewChanges {
+		summary.ViewChanges[index].Failover = summarizeFailover(summary.Seconds, change.Seconds)
+	}
 	summary.Phases = load.summarizePhases(records, origin, measurements)
 	for _, phase := range summary.Phases {
 		for _, machine := range phase.Machines {
@@ -155,7 +159,8 @@ func mergeInjections(schedule []faults.Fault, members []*MemberReport, report *c
 				merged.Ended = local.Ended
 			}
 		}
-		report.Expect(runValidity, merged != nil || fault.Kind.IsClientFlood() || fault.IsExternal(), "no machine started the %s at %v s", fault.Kind, fault.StartSeconds)
+		report.Expect(runValidity, merged != nil || fault.Kind.IsClientFlood() || fault.IsExternal() && !fault.Target.DependsOnLeader(),
+			"no machine started the %s at %v s", fault.Kind, fault.StartSeconds)
 		if merged != nil {
 			merged.Began, merged.Ended = merged.Began.Add(maxClockOffset), merged.Ended.Add(-maxClockOffset)
 			injections[index] = merged
@@ -173,6 +178,9 @@ func addExternalInjections(injections []*faults.Injection, schedule []faults.Fau
 		ids, err := fault.Resolve(membership.Members())
 		if err != nil {
 			return err
+		}
+		if resolved := injections[index]; resolved != nil { // the members have recorded who led
+			ids = resolved.Members
 		}
 		injections[index] = &faults.Injection{
 			Fault: fault, Members: ids, Began: origin.Add(fault.Start() + fault.ExternalDelay()), Ended: origin.Add(fault.End() - maxClockOffset),

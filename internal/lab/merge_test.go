@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -129,4 +130,38 @@ func TestQuorumSideOmitsOnlyTheCallsThatOverlapTheirSitesCutOff(t *testing.T) {
 	require.Equal(t, "the failed requests", summary.Calls["request"].FailedCount, 3)
 	require.Equal(t, "the failed proofs", summary.Audit["prove"].FailedCount, 1)
 	require.Equal(t, "the error of the proofs", summary.Errors["prove"], "exit status 1")
+}
+
+func TestExternalFaultHitsTheSiteWhoseLeadershipTheMembersRecorded(t *testing.T) {
+	schedule := []faults.Fault{{Kind: faults.Partition, Target: faults.Target{Name: faults.TargetLeaderSite}, EndSeconds: 9, ExternalDelaySeconds: 1}}
+	var report check.Report
+	mergeInjections(schedule, []*MemberReport{{Injections: []*faults.Injection{nil}}}, &report)
+	if violations := report.ListViolations(); len(violations) != 1 || !strings.Contains(violations[0], "no machine started the partition") {
+		t.Errorf("the violations are %q, expected a missing partition", violations)
+	}
+
+	council := require.Value(InitCouncil(provision.Options{Directory: t.TempDir(), MemberCount: 4}))
+	origin := time.Unix(1_800_000_000, 0)
+	injections := []*faults.Injection{{Members: []certificate.MemberID{2}}}
+	require.NoError(t, addExternalInjections(injections, schedule, council.Membership(), origin))
+	if actual := injections[0]; !slices.Equal(actual.Members, []certificate.MemberID{2}) || !actual.Began.Equal(origin.Add(time.Second)) {
+		t.Errorf("the partition is %+v, expected member 2 from 1 s", actual)
+	}
+}
+
+func TestFailoverIsComparedWithTheSecondsBeforeIt(t *testing.T) {
+	normal := SecondSummary{P50: 50, P99: 100, Max: 120, SubmissionsPerRequest: 1, AcceptedCount: 10}
+	seconds := slices.Repeat([]SecondSummary{normal}, 30)
+	seconds[3].AcceptedCount = 5000 // the median ignores it
+	seconds[11] = SecondSummary{P50: 300, P99: 700, Max: 800, SubmissionsPerRequest: 2.5, AcceptedCount: 10}
+	seconds[13].P99, seconds[13].AcceptedCount = 201, 900
+	seconds[17].P99 = 300 // after three normal seconds
+	expected := FailoverSummary{Before: normal, Peak: seconds[11], SlowSecondCount: 2}
+	expected.Peak.AcceptedCount = 900
+	require.Equal(t, "the failover", *summarizeFailover(seconds, 12.1), expected)
+	for _, offsetSeconds := range []float64{0.5, 31} {
+		if summary := summarizeFailover(seconds, offsetSeconds); summary != nil {
+			t.Errorf("a view change at %v s has the failover %+v, expected none", offsetSeconds, summary)
+		}
+	}
 }

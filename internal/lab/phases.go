@@ -40,8 +40,8 @@ type phaseMeasurements struct {
 	viewChanges []harness.ViewChange
 }
 
-// listBoundaries returns the sorted offsets at which the load starts or ends, or its rate or the faults change.
-func (l *Load) listBoundaries() []time.Duration {
+// ListBoundaries returns the sorted offsets at which the load starts or ends, or its rate or the faults change.
+func (l *Load) ListBoundaries() []time.Duration {
 	duration := l.getDuration()
 	boundaries := []time.Duration{0, duration}
 	for index, offset := 0, time.Duration(0); offset < duration && len(l.Phases) > 0; index++ {
@@ -70,14 +70,17 @@ func listFloodingPrincipals(schedule []faults.Fault) map[string]bool {
 	return isFlooding
 }
 
+// RemoveFloodingPrincipals returns the records of the principals that no request flood names.
+func (l *Load) RemoveFloodingPrincipals(records []*record.Record) []*record.Record {
+	isFlooding := listFloodingPrincipals(l.Faults)
+	return record.Select(records, func(r *record.Record) bool { return !isFlooding[r.Principal] })
+}
+
 // summarizePhases takes the records of every class.
 func (l *Load) summarizePhases(all []*record.Record, origin time.Time, measurements phaseMeasurements) (phases []PhaseSummary) {
-	isFlooding := listFloodingPrincipals(l.Faults)
-	honest := record.Deduplicate(record.Select(all, func(r *record.Record) bool {
-		return (r.Class == record.Normal || r.Class == record.Urgent) && !isFlooding[r.Principal]
-	}))
+	honest := record.Deduplicate(record.SelectClasses(l.RemoveFloodingPrincipals(all), record.Normal, record.Urgent))
 	redemptions := record.SelectClasses(all, record.Redeem)
-	boundaries := l.listBoundaries()
+	boundaries := l.ListBoundaries()
 	for index, start := range boundaries[:len(boundaries)-1] {
 		end := boundaries[index+1]
 		startTime, endTime := certificate.TimestampOf(origin.Add(start)), certificate.TimestampOf(origin.Add(end))
@@ -138,7 +141,7 @@ func (e *experiment) startPhaseMeasurement(ctx context.Context) (waitForSamples 
 	go func() {
 		defer close(done)
 		// It fails only if ctx ends, which also fails the run.
-		e.phaseUsage, _ = e.members.MeasurePhases(ctx, e.origin, e.listBoundaries(), e.Faults)
+		e.phaseUsage, _ = e.members.MeasurePhases(ctx, "phases", e.origin, e.ListBoundaries(), e.Faults)
 	}()
 	return func() { <-done }
 }

@@ -35,10 +35,12 @@ const (
 //     the increase that f + 1 members report.
 //   - member_cpu_seconds includes the WAN emulation, and inter_site_bytes counts TLS bytes during the load.
 //   - disk_bytes_per_entry is one member's sealed frames and indexes, divided by the requests in the log, reviews and uses included.
-//   - quorum_side, view_changes and restarts are measured on several machines. checked_entry_count is the size of a log that was checked against every call.
+//   - quorum_side, view_changes, seconds and restarts are measured on several machines. checked_entry_count is the size of a log that was checked against every call.
 //   - violations has at most 10 for each promise, and a count of the rest.
 type Summary struct {
 	record.Statistics
+	// Origin is the start of the load.
+	Origin       time.Time                    `json:"-"`
 	DeniedCount  int                          `json:"denied_count"`
 	Sites        map[string]record.Statistics `json:"sites"`
 	FaultWindows []FaultWindow                `json:"fault_windows"`
@@ -52,24 +54,27 @@ type Summary struct {
 
 	QuorumSide        *QuorumSideSummary  `json:"quorum_side,omitzero"`
 	ViewChanges       []ViewChangeSummary `json:"view_changes,omitzero"`
+	Seconds           []SecondSummary     `json:"seconds,omitzero"`
 	Restarts          []*harness.Restart  `json:"restarts,omitzero"`
 	CheckedEntryCount uint64              `json:"checked_entry_count,omitzero"`
 
 	// P99BySecond is indexed by the second in which requests were scheduled.
-	P99BySecond       []float64 `json:"p99_ms_by_second"`
-	LongestGap        float64   `json:"longest_gap_ms"`
-	Capacity          float64   `json:"capacity_per_second,omitzero"`
-	MemberCount       int       `json:"member_count,omitzero"`
-	ViewChangeCount   Count     `json:"view_change_count"`
-	EvidenceCount     Count     `json:"evidence_count"`
-	RejoinCount       Count     `json:"rejoin_count"`
-	MemberCPUSeconds  float64   `json:"member_cpu_seconds,omitzero"`
-	LoadCPUSeconds    float64   `json:"load_cpu_seconds,omitzero"`
-	MaxMemberRSSBytes int64     `json:"max_member_rss_bytes,omitzero"`
-	InterSiteBytes    Count     `json:"inter_site_bytes"`
-	DiskBytesPerEntry float64   `json:"disk_bytes_per_entry,omitzero"`
-	HaltReason        string    `json:"halt_reason,omitzero"`
-	Violations        []string  `json:"violations"`
+	P99BySecond []float64 `json:"p99_ms_by_second"`
+	// DispatchP99 is the p99 of the lab's own delay before it sent a request, on the load machine where that is highest.
+	DispatchP99       float64  `json:"dispatch_p99_ms"`
+	LongestGap        float64  `json:"longest_gap_ms"`
+	Capacity          float64  `json:"capacity_per_second,omitzero"`
+	MemberCount       int      `json:"member_count,omitzero"`
+	ViewChangeCount   Count    `json:"view_change_count"`
+	EvidenceCount     Count    `json:"evidence_count"`
+	RejoinCount       Count    `json:"rejoin_count"`
+	MemberCPUSeconds  float64  `json:"member_cpu_seconds,omitzero"`
+	LoadCPUSeconds    float64  `json:"load_cpu_seconds,omitzero"`
+	MaxMemberRSSBytes int64    `json:"max_member_rss_bytes,omitzero"`
+	InterSiteBytes    Count    `json:"inter_site_bytes"`
+	DiskBytesPerEntry float64  `json:"disk_bytes_per_entry,omitzero"`
+	HaltReason        string   `json:"halt_reason,omitzero"`
+	Violations        []string `json:"violations"`
 }
 
 // FaultWindow covers the requests scheduled in the 10 s from the start of a fault.
@@ -109,6 +114,7 @@ func buildSummary(all []*record.Record, origin time.Time, duration time.Duration
 		Cold: record.Summarize(selectClass(record.Cold), duration), Redeem: summarizeUses(all, duration),
 		ViewChangeCount: Unmeasured, EvidenceCount: Unmeasured, RejoinCount: Unmeasured, InterSiteBytes: Unmeasured,
 		RetryCount: len(selectClass(record.Retry)), LongestGap: record.ConvertToMilliseconds(record.FindLongestGap(records)),
+		Origin: origin, DispatchP99: record.ComputeDispatchP99(records),
 	}
 	bySecond := make([][]*record.Record, (duration+time.Second-1)/time.Second)
 	for _, current := range records {

@@ -41,10 +41,14 @@ func listCutOffs(injections []*faults.Injection, membership *certificate.Members
 	return cutOffs
 }
 
+func isCutOff(call *record.Record, cutOffs []cutOff) bool {
+	return slices.ContainsFunc(cutOffs, func(c cutOff) bool { return c.site == call.Site && call.Completed > c.start && call.Scheduled < c.end })
+}
+
 func summarizeQuorumSide(outputs MachineOutputs, cutOffs []cutOff, load *Load) *QuorumSideSummary {
 	summary := &QuorumSideSummary{Errors: map[string]string{}}
 	addCall := func(byKind map[string][]*record.Record, kind string, call *record.Record) {
-		if slices.ContainsFunc(cutOffs, func(c cutOff) bool { return c.site == call.Site && call.Completed > c.start && call.Scheduled < c.end }) {
+		if isCutOff(call, cutOffs) {
 			summary.OmittedCount++
 			return
 		}

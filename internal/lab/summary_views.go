@@ -23,6 +23,8 @@ type ViewChangeSummary struct {
 	ReplacedLeader int `json:"replaced_leader"`
 	// Fault hit ReplacedLeader at that time, or ended at most maxDrainTime earlier. It is absent if a correct leader was replaced.
 	Fault faults.Kind `json:"fault,omitzero"`
+	// Failover is absent for a view change at the very start of the load, or after it.
+	Failover *FailoverSummary `json:"failover,omitzero"`
 }
 
 // explainViewChanges returns changes in their order.

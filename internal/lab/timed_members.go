@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +22,7 @@ import (
 type MemberReport struct {
 	IDs         []int                  `json:"ids"`
 	Phases      []harness.MachineUsage `json:"phases"`
+	Seconds     []harness.MachineUsage `json:"seconds"`
 	ViewChanges []harness.ViewChange   `json:"view_changes"`
 	Leaders     []harness.ViewLeader   `json:"leaders"`
 	Restarts    []*harness.Restart     `json:"restarts"`
@@ -128,7 +128,7 @@ func (t *TimedMembers) startMembers() (*harness.Members, error) {
 			options.AbsentIDs = append(options.AbsentIDs, ids...)
 		}
 		if fault.Kind == faults.PowerLoss && fault.IsExternal() {
-			options.UsagePath = filepath.Join(t.Directory, "usage.json")
+			options.KeepsUsage = true
 		}
 	}
 	return harness.Start(options)
@@ -148,7 +148,11 @@ func measureMembers(ctx context.Context, members *harness.Members, load *Load, t
 		return wait.Sleep(ctx, time.Until(timeline.FaultsEnd))
 	})
 	group.Go(func() (err error) {
-		result.Phases, err = members.MeasurePhases(ctx, timeline.Start, load.listBoundaries(), load.Faults)
+		result.Phases, err = members.MeasurePhases(ctx, "phases", timeline.Start, load.ListBoundaries(), load.Faults)
+		return err
+	})
+	group.Go(func() (err error) {
+		result.Seconds, err = members.MeasurePhases(ctx, "seconds", timeline.Start, load.listSecondBoundaries(), load.Faults)
 		return err
 	})
 	if isProfiling {

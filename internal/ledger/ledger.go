@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
@@ -74,7 +75,7 @@ type Ledger struct {
 func Open(fileSystem disk.FS, directory string, council *certificate.Council, genesisEntries [][]byte, options Options) (*Ledger, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Store.Logger = cmp.Or(options.Store.Logger, options.Logger)
-	options.Store.Layout = cmp.Or(options.Store.Layout, logstore.DefaultLayout)
+	options.Store.Layout = cmp.Or(options.Store.Layout, segment.DefaultLayout)
 	options.SnapshotLag = cmp.Or(options.SnapshotLag, DefaultSnapshotLag)
 	l := &Ledger{
 		fileSystem: fileSystem, directory: directory, genesisEntries: genesisEntries, options: options,

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -124,7 +125,7 @@ func (l *Ledger) replayBlocks(ctx context.Context, machine *state.Machine, first
 
 // decodeStoredFrame returns the blocks from firstHeight on. The QC is that of the last block if it is sealed.
 func decodeStoredFrame(data []byte, firstHeight uint64) (decoded decodedFrame) {
-	frame, err := logstore.ParseFrame(data)
+	frame, err := segment.ParseFrame(data)
 	if err != nil {
 		return decodedFrame{err: err}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -91,7 +92,7 @@ func (l *Ledger) DeleteExpired(ctx context.Context, fetchEdge logstore.EdgeSourc
 			return err
 		}
 	}
-	err = l.Store.DeleteExpired(ctx, func(logSize uint64) ([]logstore.Hash, error) {
+	err = l.Store.DeleteExpired(ctx, func(logSize uint64) ([]segment.Hash, error) {
 		if hashes, err := l.Store.NewReader(ctx, nil).ReadEdgeHashes(logSize); err == nil {
 			return hashes, nil
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -80,7 +81,7 @@ func TestDamagedBaseJustifiesNoDeletion(t *testing.T) {
 	retainedIndex := h.GrowUntilExpiry()
 	expired, _ := h.Source.Store.ListSnapshots().Split(retainedIndex)
 	damageSnapshot(t, h.SourceDisk, expired[len(expired)-1])
-	if err := h.Source.DeleteExpired(t.Context(), nil); !errors.Is(err, logstore.ErrDamaged) {
+	if err := h.Source.DeleteExpired(t.Context(), nil); !errors.Is(err, segment.ErrDamaged) {
 		t.Fatalf("the deletion gives %v, expected damage", err)
 	}
 	h.CheckEntries(h.Source)
@@ -103,7 +104,7 @@ func TestLegalHoldAlsoKeepsWhatHasExpiredBeforeIt(t *testing.T) {
 func TestSnapshotsOfAnEarlierReleasesLogAreComputed(t *testing.T) {
 	t.Parallel()
 	h := ledgertest.NewHistory(t, 4).Grow(1000).GrowKept(20)
-	intervalCount := int(h.Source.Store.ListSnapshots()[0].DigestIndex>>h.Source.Options().Store.Layout.SnapshotIntervalBits()) + 1
+	intervalCount := int(h.Source.Store.ListSnapshots()[0].DigestIndex>>logstore.GetSnapshotIntervalBits(h.Source.Options().Store.Layout)) + 1
 	skipThrottle := func(context.Context, int) error { return nil }
 	require.Value(h.Source.ComputeSnapshots(t.Context(), 0, skipThrottle))
 	require.Equal(t, "the number of snapshots", len(h.Source.Store.ListSnapshots()), intervalCount)

@@ -59,7 +59,7 @@ func (l *Ledger) findSnapshotGap(fromIndex uint64) (previous, next logstore.Kept
 	minDuration := minSnapshotsPerInterval * l.Machine.Directory().SnapshotPeriod()
 	for i := 1; i < len(snapshots); i++ {
 		previous, next = snapshots[i-1], snapshots[i]
-		byIndex, byTime := l.options.Store.Layout.CountSnapshotIntervals(previous, next)
+		byIndex, byTime := logstore.CountSnapshotIntervals(l.options.Store.Layout, previous, next)
 		// An idle week has no snapshot at all, so only the start of the log counts by time.
 		hasEmptyInterval := byIndex > 1 || byTime > 1 && previous.DigestIndex == 0
 		if next.DigestIndex > fromIndex && hasEmptyInterval && next.Time.Sub(previous.Time) >= minDuration {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/api/logserver"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/api/query"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -60,8 +60,8 @@ func (m *member) registerAuditRoutes(checkpointFile *checkpoint.File) {
 	getLatestNote := func() []byte {
 		return checkpointFile.SelectNote(m.checkpoints.LatestNote(), m.ledger.Store.Tip().Header.LogSize)
 	}
-	m.server.Handle(logstore.RoutePrefix, logserver.NewHandler(logserver.Config{
-		Store: m.ledger.Store, Indexer: m.indexer, LatestNote: getLatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
+	m.server.Handle(segment.RoutePrefix, logserver.NewHandler(logserver.Config{
+		Store: m.ledger.Store, Indexer: m.indexer, LatestNote: getLatestNote, RequireAuditor: m.server.Queries.RequireAuditor, GetAuditorName: query.GetReaderName,
 		GetLogTime: func() time.Time { return m.status.Load().ExtrapolateLogTime(time.Since(m.startedAt)) },
 	}))
 }

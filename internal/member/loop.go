@@ -116,6 +116,9 @@ func (m *member) writeBatches(batches <-chan *signer.Batch) error {
 			return err
 		}
 		duration := time.Since(startedAt)
+		if m.options.Observer != nil {
+			m.options.Observer.ObserveWrite(batch.Votes(), duration)
+		}
 		m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishBatch(now, batch, duration) })
 	}
 	return nil

@@ -30,6 +30,7 @@ type Options struct {
 	Dial        func(ctx context.Context, peer certificate.Member) (net.Conn, error)
 	Listen      func(address string) (net.Listener, error)
 	Interceptor Interceptor
+	Observer    Observer
 	WrapAPI     func(http.Handler) http.Handler
 	// WrapStream wraps each catch-up stream that this member serves.
 	WrapStream func(net.Conn) net.Conn
@@ -47,6 +48,13 @@ type Interceptor interface {
 	FilterOutgoing(to certificate.MemberID, message wire.Message) bool
 	FilterIncoming(from certificate.MemberID, message wire.Message) bool
 	FilterSubmitted(input *state.Input) bool
+}
+
+// Observer learns of the steps of a block that no message shows. Its methods may be called concurrently, and must not block.
+type Observer interface {
+	// ObserveWrite reports that a WAL write has ended, which releases votes.
+	ObserveWrite(votes []certificate.SignedStatement, duration time.Duration)
+	ObserveCommit(blocks []*certificate.Block)
 }
 
 // Network lets an Interceptor send unfiltered traffic, from any goroutine.

@@ -24,6 +24,8 @@ const (
 	// scrubBytesPerSecond covers the 10 TB of seven years in two weeks.
 	scrubBytesPerSecond   = 8 << 20
 	archiveBytesPerSecond = 32 << 20
+	// scrubBatchSize is read between two sleeps. A sleep for each frame would take more processor time than its checksum.
+	scrubBatchSize = 1 << 20
 	// maxScrubFailureCount ends a pass in which errors other than damage are frequent.
 	maxScrubFailureCount = 8
 	// storageTaskInterval separates the passes of the scrub and of the archiver.
@@ -45,7 +47,7 @@ func (m *member) startStorage() error {
 	completedAt := factory.NewGauge(prometheus.GaugeOpts{
 		Name: "bulwark_scrub_completed_time_seconds", Help: "Unix time at which this process last finished a scrub of the whole log, or 0.",
 	})
-	throttle := newThrottle(scrubBytesPerSecond)
+	throttle := batchThrottle(newThrottle(scrubBytesPerSecond), scrubBatchSize)
 	m.runStorageTask("scrub", factory, func() error {
 		if err := scrubLog(m.ctx, m.ledger.Store, throttle); err != nil {
 			return err
@@ -170,6 +172,19 @@ func newThrottle(bytesPerSecond int) logstore.Throttle {
 			}
 		}
 		return nil
+	}
+}
+
+// batchThrottle returns a throttle for one goroutine, which calls throttle only once batchSize bytes have accumulated.
+func batchThrottle(throttle logstore.Throttle, batchSize int) logstore.Throttle {
+	pendingSize := 0
+	return func(ctx context.Context, byteCount int) error {
+		pendingSize += byteCount
+		if pendingSize < batchSize {
+			return ctx.Err()
+		}
+		byteCount, pendingSize = pendingSize, 0
+		return throttle(ctx, byteCount)
 	}
 }
 

@@ -125,6 +125,18 @@ func (m *member) restoreMissingState() error {
 	return nil
 }
 
+// explainRestoration sets the reason of the status for a restoreMissingState that precedes the replica, and may last as long as no peer answers.
+func (m *member) explainRestoration() {
+	status := *m.status.Load()
+	switch {
+	case m.isMembershipRetired():
+		status.Reason = "its log ends under a retired membership, and no peer has served the blocks up to the change yet"
+	case !m.ledger.HasState():
+		status.Reason = "it cannot rebuild its state from its own disk, and no peer has served one yet"
+	}
+	m.status.Store(&status)
+}
+
 func (m *member) isMembershipRetired() bool {
 	_, found := m.ledger.FindNextTransition()
 	return found

@@ -3,6 +3,7 @@ package mempool
 import (
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 func (p *Pool) mayInline(now time.Duration, added *item, inlineRate float64) bool {
 	author := added.principal
 	hasBacklog := author.isThrottled(now) || author.overdueSize > 0 || author.size-author.inlineSize > baseSize
-	isLoadLow := p.shares.total.rate < inlineRate || p.GetLightRate() < inlineRate*2/3 && author.committed.rate < minShareRate
+	isLoadLow := p.shares.total.rate < inlineRate || p.GetLightRate() < inlineRate*2/3 && author.committed.rate < state.MinPrincipalRate
 	return isLoadLow && !hasBacklog && p.congestion.blockedAt == 0 && added.input.Request() != nil && p.unbuiltInlineSize+added.size <= wire.MaxInlineSize
 }
 

@@ -3,6 +3,8 @@ package mempool
 import (
 	"maps"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // Every member receives and parses every batch. So a flood must wait at its origins, or be refused there.
@@ -67,7 +69,7 @@ func (p *principal) updateAllowance(now, elapsed time.Duration, shareRate float6
 // getWindow returns what the principal may have in batches, by its recent rate. A leader can make commits slow, so stall extends that for a light principal.
 func (p *principal) getWindow(stall time.Duration) int {
 	rate := p.committedHere.rate
-	return int(max(rate*shareBurst.Seconds(), min(rate*(shareBurst+stall).Seconds(), minShareRate*shareBurst.Seconds())))
+	return int(max(rate*shareBurst.Seconds(), min(rate*(shareBurst+stall).Seconds(), state.MinPrincipalRate*shareBurst.Seconds())))
 }
 
 func (p *principal) getBurstSize() int { return int(p.allowedRate * shareBurst.Seconds()) }
@@ -77,11 +79,12 @@ func (p *principal) isAtLimit(now time.Duration) bool {
 	return p.isThrottled(now) && p.credit < float64(p.getBurstSize())/2
 }
 
-func (p *principal) getHeldLimit(now time.Duration) int {
+// getHeldLimit returns what the pool may hold of a throttled principal. One within its allowance also has what it sends during stall.
+func (p *principal) getHeldLimit(now, stall time.Duration) int {
 	if p.isAtLimit(now) {
 		return p.getBurstSize()
 	}
-	return 2 * p.getBurstSize()
+	return 2*p.getBurstSize() + int(p.allowedRate*stall.Seconds())
 }
 
 func (p *principal) refill(now time.Duration) {
@@ -95,7 +98,7 @@ func (p *Pool) chargeCredit(now time.Duration, added *item) bool {
 		return true
 	}
 	author.refill(now)
-	if author.size > 0 && (author.credit <= 0 || author.charge > author.getHeldLimit(now)) {
+	if author.size > 0 && (author.credit <= 0 || author.charge > author.getHeldLimit(now, p.shares.stall)) {
 		p.throttle(now, author)
 		return false
 	}
@@ -108,13 +111,16 @@ func (i *item) isExempt(added int) bool {
 	return i.input.Request() == nil || i.isReserved && i.principal.reservedCharge+added <= max(baseSize, i.charge)
 }
 
-// shedPrincipals refuses the newest inputs of each throttled principal that holds over twice its burst, down to that.
+// shedPrincipals refuses the newest inputs of each throttled principal that holds over twice its burst and over getHeldLimit, down to that.
 func (p *Pool) shedPrincipals(now time.Duration) {
 	for element := p.order.Back(); element != nil && now < p.shares.activeUntil; {
 		newest, _ := element.Value.(*item)
 		element = element.Prev()
 		author := newest.principal
-		if author.isThrottled(now) && author.charge > max(2*author.getBurstSize(), newest.charge) && !newest.isBuilt && !newest.isExempt(0) {
+		if !author.isThrottled(now) || newest.isBuilt || newest.isExempt(0) {
+			continue
+		}
+		if author.charge > max(2*author.getBurstSize(), author.getHeldLimit(now, p.shares.stall), newest.charge) {
 			p.refuseItem(newest, ErrBacklog)
 		}
 	}

@@ -17,9 +17,6 @@ const (
 	heavyCount        = 10
 	targetUtilization = 0.53
 	targetDriftRate   = 0.05
-	// No share is below minShareRate units a second, so Byzantine members that make commits slow cannot throttle a principal within that.
-	// The busiest principal of an incident has about 300.
-	minShareRate = 375
 	// sharePeriod is the least time between two updates of the shares.
 	sharePeriod = 100 * time.Millisecond
 	// shareBurst is how far a principal may be ahead of its share, and the time over which rates are averaged.
@@ -114,7 +111,7 @@ func (p *Pool) updateShares(now time.Duration) {
 	meter.finishPeriod(now)
 	share := meter.computeShare(elapsed)
 	shareRate := float64(share) / elapsed.Seconds()
-	maxDebt := int(minShareRate * (shareBurst + meter.stall).Seconds())
+	maxDebt := int(state.MinPrincipalRate * (shareBurst + meter.stall).Seconds())
 	for name, debt := range meter.debts {
 		if debt <= share {
 			delete(meter.debts, name)
@@ -158,7 +155,7 @@ func (m *shareMeter) computeShare(elapsed time.Duration) int {
 	}
 	m.light.periodTotal = otherTotal
 	m.light.finishPeriod(elapsed)
-	budget, share := max(int(m.targetRate*elapsed.Seconds())-otherTotal, otherTotal), int(minShareRate*elapsed.Seconds())
+	budget, share := max(int(m.targetRate*elapsed.Seconds())-otherTotal, otherTotal), int(state.MinPrincipalRate*elapsed.Seconds())
 	for i, debt := range highest {
 		share = max(share, budget/(heavyCount-i))
 		budget -= debt

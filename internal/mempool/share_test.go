@@ -87,9 +87,9 @@ func TestFloodsShareTheBudgetAndSpareAPrincipalWithinItsShare(t *testing.T) {
 				load.offeredCounts = append(load.offeredCounts, 100/originCount)
 			}
 			rates := h.measureRates(load, true)
-			require.Equal(t, "the rate of the principal within minShareRate", rates[0], 300)
+			require.Equal(t, "the rate of the principal within state.MinPrincipalRate", rates[0], 300)
 			for _, rate := range rates[1:] {
-				if rate < minShareRate*9/10 || rate > 500 {
+				if rate < state.MinPrincipalRate*9/10 || rate > 500 {
 					t.Errorf("the floods have %v of 1,000 units a second, expected about 400 each", rates[1:])
 					break
 				}
@@ -154,7 +154,7 @@ func TestQueueThatTheBlocksDoNotDrainIsShed(t *testing.T) {
 		h.commit()
 	}
 	if h.Len() < 140 || h.Len() > 150 {
-		t.Errorf("%d inputs remain, expected about 150, which is 800 ms of half of minShareRate", h.Len())
+		t.Errorf("%d inputs remain, expected about 150, which is 800 ms of half of state.MinPrincipalRate", h.Len())
 	}
 	require.Equal(t, "the manifest must change", h.TakeShrinkage(), true)
 }
@@ -177,4 +177,23 @@ func TestInlinePathClosesWithTheLoadButNotForFloods(t *testing.T) {
 			require.Equal(t, "the inline inputs", len(h.TakeInline()), testCase.expectedInlineCount)
 		})
 	}
+}
+
+// Each commit comes a second after its cut, so the pool holds a second of the principal's requests.
+func TestSlowCommitsDoNotRefuseAPrincipalWithinItsShare(t *testing.T) {
+	const latency, periodCount = time.Second, 30
+	h := newHarness(t)
+	h.measureRates(traffic{offeredCounts: []int{periodCount}, originCount: 1}, true)
+	var held [][]*state.Input
+	for range 30 {
+		h.throttle(h.now, h.principals["eng-0"])
+		held = append(held, h.submitMany(periodCount, statetest.RequestSpec{}, forbidsInline))
+		h.now += sharePeriod
+		h.MarkCongested(latency)
+		if len(held) > int(latency/sharePeriod) {
+			h.commit(held[0]...)
+			held = held[1:]
+		}
+	}
+	require.Equal(t, "the refusals", len(h.refusals), 0)
 }

@@ -134,10 +134,6 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 		o.startVerification(selection.Required)
 		return false
 	}
-	// The backlog of a stall also fills the first blocks of a view.
-	if selection.IsFull() && (o.view.id.View == 0 || o.now-o.view.startedAt > 4*o.timing.UsualLate) {
-		o.config.Pool.MarkFull()
-	}
 	o.startVerification(selection.Next) // it runs while this block is executed
 	built, err := o.config.Machine.BuildSelection(selection)
 	if _, isUnknown := errors.AsType[*certificate.UnknownRulesError](err); isUnknown {

@@ -39,7 +39,9 @@ type heldCut struct {
 	entryFetch fetchTimer
 	// sentTo has the peers that were sent the cut because they seemed to hold another.
 	sentTo []certificate.MemberID
-	parsed parsedCut
+	// servedTo has the peers to which this member has sent the cut, other than as a relay.
+	servedTo []certificate.MemberID
+	parsed   parsedCut
 }
 
 func findEntry(cut *wire.Cut, origin certificate.MemberID) wire.Entry {
@@ -118,12 +120,12 @@ func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
 		o.reportFault("leader signed two cuts for one height", held.message, cut)
 		return
 	}
-	if from != o.config.Self {
-		o.host.RelayCut(from, cut)
-	}
 	_, councilTime := o.host.ReadClocks()
 	cuts.held[cut.Height] = &heldCut{message: cut, hash: hash, arrival: consensus.Arrival{Monotonic: o.now, Council: councilTime}}
 	cuts.highestHeight, cuts.lastArrivedAt = max(cuts.highestHeight, cut.Height), o.now
+	if from != o.config.Self {
+		o.spreadCut(from, cuts.held[cut.Height])
+	}
 	if slices.ContainsFunc(cut.Entries, func(entry wire.Entry) bool { return o.view.laneByID[entry.Origin] == nil }) {
 		o.reportFault("leader named an origin that is no member", cut)
 	}
@@ -157,6 +159,7 @@ func (o *Orderer) acceptCuts() {
 		}
 	}
 	o.view.timers.observeWindow(o.now, cuts.getAcceptedHeight() >= o.getWindowStart()+CutWindow)
+	o.view.timers.excessAt = trackCondition(cuts.highestHeight > o.getWindowStart()+acceptWindow, o.view.timers.excessAt, o.now)
 	o.dropCommittedCuts()
 }
 

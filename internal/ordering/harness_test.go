@@ -125,9 +125,17 @@ func (h *harness) Penalize(peer certificate.MemberID, _ string) {
 	h.penalized = append(h.penalized, peer)
 }
 
+// SendCut reaches member 3 through a relay.
+func (h *harness) SendCut(cut *wire.Cut) []certificate.MemberID {
+	h.Broadcast(cut)
+	return []certificate.MemberID{1, 2}
+}
+
+func (h *harness) RelayCut(from certificate.MemberID, _ *wire.Cut) bool {
+	return from != h.voter.Leader()
+}
+
 func (h *harness) Broadcast(message wire.Message)                   { h.Send(everyone, message) }
-func (h *harness) SendCut(cut *wire.Cut)                            { h.Broadcast(cut) }
-func (*harness) RelayCut(certificate.MemberID, *wire.Cut)           {}
 func (h *harness) StartJob(job *Job)                                { h.pending = append(h.pending, job) }
 func (h *harness) MayRedeem() bool                                  { return !h.hasDiscontinuity }
 func (*harness) IsIgnoring(certificate.MemberID) bool               { return false }

@@ -24,6 +24,11 @@ const (
 	// pipelineDepth is the usual number of cuts in flight. The interval stretches on a slow
 	// network or machine to keep it, and followers with a backlog demand it.
 	pipelineDepth = CutWindow / 2
+	// A cut holds only wire.MaxInlineSize inline, so a stretched interval would overflow it below maxInlineRate.
+	// Once earlyCutSize waits, the interval is at most earlyCutInterval. That does not hold with a backlog or
+	// without a WAN, where the latency is work, to which more blocks would add.
+	earlyCutSize     = wire.MaxInlineSize * 3 / 4
+	earlyCutInterval = time.Second * earlyCutSize / maxInlineRate
 )
 
 // leaderState is what the leader of the view has cut, and has yet to.
@@ -44,6 +49,13 @@ func (s *leaderState) getNamedSequence(origin certificate.MemberID) uint64 {
 		return 0
 	}
 	return findEntry(s.last, origin).Sequence
+}
+
+func (s *leaderState) sumInlineSize() (size int) {
+	for _, group := range s.inline {
+		size += group.Inputs.GetSize()
+	}
+	return size
 }
 
 // receiveForward neither parses nor verifies. A forgery drops its group from the block, and closeInlinePath follows.
@@ -133,6 +145,9 @@ func (o *Orderer) makeCut() {
 	if isDemanded || builder.isFull { // waiting cannot make a full block larger, and would cap throughput
 		leader.nextCutAt = min(leader.nextCutAt, leader.lastAt+minCutInterval)
 	}
+	if !o.timing.IsSingleSite && !builder.hasBacklog && leader.sumInlineSize() >= earlyCutSize {
+		leader.nextCutAt = min(leader.nextCutAt, leader.lastAt+earlyCutInterval)
+	}
 	if o.now < leader.nextCutAt {
 		leader.isWaiting = true
 		return
@@ -179,8 +194,11 @@ func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 	isLone := isPipelineEmpty && (len(cut.Inline) == 0 || len(cut.Inline) == 1 && len(cut.Inline[0].Inputs) == 1)
 	leader.last, leader.lastAt, leader.nextCutAt = cut, o.now, o.now+o.getCutInterval(isLone)
 	leader.isWaiting = true
-	o.host.SendCut(cut)
+	recipients := o.host.SendCut(cut)
 	o.receiveCut(o.config.Self, cut)
+	if held := o.view.cuts.held[cut.Height]; held != nil {
+		held.servedTo = recipients
+	}
 }
 
 // getMaxCutInterval is a small part of T, since the wait counts against the leader.

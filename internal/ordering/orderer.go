@@ -22,6 +22,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -54,9 +55,10 @@ type Host interface {
 	ReadClocks() (time.Duration, certificate.Timestamp)
 	Send(to certificate.MemberID, message wire.Message)
 	Broadcast(message wire.Message)
-	// SendCut sends this member's own cut. RelayCut reports a peer's new one, whose signature is valid.
-	SendCut(cut *wire.Cut)
-	RelayCut(from certificate.MemberID, cut *wire.Cut)
+	// SendCut sends this member's own cut, and returns the members that get it directly.
+	SendCut(cut *wire.Cut) []certificate.MemberID
+	// RelayCut takes a peer's new cut, whose signature is valid, and reports that from is neither the leader nor this member's relay.
+	RelayCut(from certificate.MemberID, cut *wire.Cut) (isRepair bool)
 	// SignOrdering reports false if the member holds no current key.
 	SignOrdering(hash certificate.Hash) (certificate.Signature, bool)
 	// StartJob asks for a call of job.Run on another goroutine, and then of FinishJob. At most MaxJobCount are in flight.
@@ -112,6 +114,7 @@ type Orderer struct {
 	batchReplies  [certificate.MaxMemberCount]budget
 	commitLatency time.Duration
 	busyUntil     time.Duration
+	nextForwardAt time.Duration
 	progress      progressState
 	jobs          jobState
 	failure       error
@@ -133,6 +136,9 @@ type viewState struct {
 	fetcher fetcherState
 	builder builderState
 	timers  timerState
+	// No input goes inline while isInlineClosed, or until inlineHoldDown is over.
+	isInlineClosed bool
+	inlineHoldDown peers.HoldDown
 	// seenKeys has the inputs that the jobs have verified ahead of a selection.
 	seenKeys state.KeyFilter
 }
@@ -249,11 +255,12 @@ func (o *Orderer) Tick() {
 	o.resendManifest()
 	o.fetchMissing()
 	o.remindLeader()
+	o.updateInlinePath()
 }
 
 // Deadline returns the next time at which Advance has something to do without a further event.
 func (o *Orderer) Deadline() time.Duration {
-	return min(o.getBatchDeadline(), o.getCutDeadline())
+	return min(o.getForwardDeadline(), o.getBatchDeadline(), o.getCutDeadline())
 }
 
 // ObserveCommit follows each commit of the core.

@@ -1,12 +1,13 @@
 package ordering
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
 // Every member sees every cut and every certified manifest. So it can tell a client how long an honest
-// origin's request may have waited, even if it has no request of its own. docs/api.md has the client's rules.
+// origin's request may have waited, even if it has no request of its own. docs/failover.md has the client's rules.
 
 const (
 	// The council is overloaded for overloadDuration after overloadBlockCount full blocks in a row.
@@ -14,8 +15,8 @@ const (
 	// block with a backlog at a load that ten floods cannot cause.
 	overloadBlockCount = 4
 	overloadDuration   = 500 * time.Millisecond
-	// minOverloadRate, in units a second, exceeds the load for which waits are bounded, and what ten floods add to that.
-	minOverloadRate = 3600
+	// minOverloadRate, in units a second, exceeds an incident with its redemptions, which has about 4,800, by a margin for uneven commits.
+	minOverloadRate = 7200
 	// relistDelayCount is the time, in multiples of d, in which the origins have listed their batches again in a new view.
 	relistDelayCount = 4
 )
@@ -50,6 +51,10 @@ func (o *Orderer) observeProgress(height uint64, isFull, hasBacklog bool) {
 		s.fullBlockCount++
 		s.fullSince, s.fullHeight = o.findPendingSince(), height
 	}
+	// The backlog of a stall also fills the first blocks of a view.
+	if s.fullBlockCount >= overloadBlockCount && (o.view.id.View == 0 || o.now-o.view.startedAt > 4*o.timing.UsualLate) {
+		o.config.Pool.MarkFull()
+	}
 	if s.fullBlockCount >= overloadBlockCount || hasBacklog && o.config.Pool.GetLightRate() > minOverloadRate {
 		s.overloadedUntil = o.now + overloadDuration
 	}
@@ -66,14 +71,18 @@ func (o *Orderer) findPendingSince() time.Duration {
 		return since
 	}
 	spreadTime := o.timing.Delay + max(minBatchInterval, o.getSharedBatchInterval())
+	// A leader that has passed over an honest origin's manifest for T is being replaced. A Byzantine origin can show one to
+	// only f members, whose complaints replace nobody, so a manifest counts from at most T before the oldest uncommitted cut.
+	arrivedAt := o.FindNextArrival()
+	minAnnouncedAt := min(cmp.Or(arrivedAt, view.timers.committedAt), view.timers.committedAt) - o.timing.Late
 	for _, origin := range view.lanes {
 		for _, held := range origin.manifests {
 			if held.certifiedAt != 0 && held.entry.Sequence > origin.committedSequence && !held.entry.IsEmpty() {
-				since = min(since, held.announcedAt-spreadTime)
+				since = min(since, max(held.announcedAt, minAnnouncedAt)-spreadTime)
 			}
 		}
 	}
-	if arrivedAt := o.FindNextArrival(); arrivedAt != 0 {
+	if arrivedAt != 0 {
 		since = min(since, arrivedAt-o.timing.Delay)
 	}
 	if o.progress.fullHeight != 0 && o.core.Tip().Height <= o.progress.fullHeight {

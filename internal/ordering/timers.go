@@ -29,6 +29,11 @@ type timerState struct {
 	// the leader has kept out an input that this member would vote for. Each may be 0.
 	withheldAt, deferredAt  time.Duration
 	committedAt, remindedAt time.Duration
+	// excessAt is since when the member has held a cut beyond acceptWindow, or 0. A correct leader has one commit QC that allows all its cuts.
+	// Another could keep dozens of cuts ahead, and no other timer would run while they keep the window full.
+	excessAt time.Duration
+	// remindedHeight is that of the last commit QC that a reminder has carried.
+	remindedHeight uint64
 }
 
 func (s *timerState) observeWindow(now time.Duration, isFull bool) {
@@ -107,18 +112,6 @@ func (o *Orderer) findOwedCut() (since time.Duration, cause string) {
 	return since, cause
 }
 
-// findExcessCut returns the arrival of the oldest cut beyond acceptWindow, or 0. A correct leader has a commit QC that allows it.
-// Another could send dozens of cuts ahead, and no timer would run while they keep the window full.
-func (o *Orderer) findExcessCut() (arrivedAt time.Duration) {
-	cuts := &o.view.cuts
-	for height := o.getWindowStart() + acceptWindow + 1; height <= cuts.highestHeight; height++ {
-		if held := cuts.held[height]; held != nil && (arrivedAt == 0 || held.arrival.Monotonic < arrivedAt) {
-			arrivedAt = held.arrival.Monotonic
-		}
-	}
-	return arrivedAt
-}
-
 // remindLeader tells the leader, directly, what it owes. A timer counts only from a moment before that.
 func (o *Orderer) remindLeader() {
 	timers, reminderDelay := &o.view.timers, 3*o.timing.Delay/2
@@ -126,8 +119,7 @@ func (o *Orderer) remindLeader() {
 	isOwed := o.getOwedTime(since, o.now) >= reminderDelay
 	timed, isManifestOwed := o.startTimers(reminderDelay)
 	isOwed = isOwed || isManifestOwed
-	excessAt := o.findExcessCut()
-	isQCOwed := excessAt != 0 && o.now-excessAt >= reminderDelay
+	isQCOwed := timers.excessAt != 0 && o.now-timers.excessAt >= reminderDelay
 	if !isOwed && !isQCOwed || o.isLeader() || o.now-timers.remindedAt < o.timing.Delay {
 		return
 	}
@@ -135,7 +127,8 @@ func (o *Orderer) remindLeader() {
 	if isQCOwed {
 		o.host.Send(o.core.Leader(), &wire.QCRequest{Epoch: o.view.id.Epoch})
 	}
-	if qc := o.core.FindHighestCommitQC(); qc != nil {
+	if qc := o.core.FindHighestCommitQC(); qc != nil && qc.Height > timers.remindedHeight {
+		timers.remindedHeight = qc.Height
 		o.host.Send(o.core.Leader(), &wire.QC{QC: *qc})
 	}
 	o.host.Send(o.core.Leader(), &wire.CutRequest{ViewID: o.view.id, AboveHeight: o.getCutHeight(), DemandedHeight: timers.demandedHeight, Timed: timed})
@@ -215,7 +208,7 @@ func (o *Orderer) Observe(watch pacemaker.Watch) pacemaker.Observation {
 		}
 		addWait(wait, "members cannot vote for the leader's block")
 	}
-	if since := o.findExcessCut(); since != 0 {
+	if since := o.view.timers.excessAt; since != 0 {
 		addWait(watch.Until-max(since, watch.Since), "leader has cut beyond its window")
 	}
 	if since := o.findLostBatch(); since != 0 {

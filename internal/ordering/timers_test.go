@@ -55,6 +55,34 @@ func TestLeaderAsksOnlyForTheTimedQCsThatItLacks(t *testing.T) {
 	}
 }
 
+func TestLeaderThatLacksTheQCsOfMoreThanFOriginsAsksForNone(t *testing.T) {
+	h := startHarness(t, 0)
+	h.deliver(1, &wire.CutRequest{ViewID: h.view.id, Timed: []wire.Entry{{Origin: 2, Sequence: 1}, {Origin: 3, Sequence: 1}}})
+	require.Equal(t, "the requests for QCs", len(takeSent[*wire.ManifestRequest](h, 1)), 0)
+}
+
+func TestRemindersMakeTheLeaderSendEachCutAtMostOnce(t *testing.T) {
+	h := startHarness(t, 0)
+	reminder := &wire.CutRequest{ViewID: h.view.id, Timed: []wire.Entry{{Origin: 2, Sequence: 1}}}
+	for follower, expectedCount := range map[certificate.MemberID]int{1: 0, 3: 1} {
+		h.deliver(follower, reminder, reminder)
+		require.Equal(t, "the cuts for two reminders", len(takeSent[*wire.Cut](h, follower)), expectedCount)
+		h.deliver(follower, &wire.CutRequest{ViewID: h.view.id})
+		require.Equal(t, "the cuts for a follower that has seen a heartbeat", len(takeSent[*wire.Cut](h, follower)), 1)
+	}
+}
+
+func TestRemindersCarryEachCommitQCOnce(t *testing.T) {
+	h := startFollower(t)
+	h.spread(2, 1, h.makeInputs(1))
+	h.runFor(late)
+	require.Equal(t, "the commit QCs", len(takeSent[*wire.QC](h, 0)), 1)
+	h.sendCut()
+	h.commit(2)
+	h.runFor(late)
+	require.Equal(t, "the commit QCs after another commit", len(takeSent[*wire.QC](h, 0)), 1)
+}
+
 func TestInvalidQCStartsNoTimer(t *testing.T) {
 	h := startFollower(t)
 	batch, qc := h.makeBatch(2, 1, h.makeInputs(1))
@@ -117,6 +145,19 @@ func TestLeaderOwesTheCommitQCOfACutBeyondTheWindow(t *testing.T) {
 	require.Equal(t, "the leader was asked for the QC", len(takeSent[*wire.QCRequest](h, 0)) > 0, true)
 	h.commit(2)
 	h.requireOnTime()
+}
+
+func TestLeaderCannotStayBeyondTheWindowByAddingCuts(t *testing.T) {
+	h := startFollower(t)
+	for range acceptWindow + 2 {
+		h.sendCut()
+	}
+	for height := uint64(2); height < 9; height++ {
+		h.runFor(delay)
+		h.commit(height)
+		h.sendCut()
+	}
+	h.requireLate("leader has cut beyond its window")
 }
 
 func TestFullWindowDoesNotExtendANewLeadersDeadline(t *testing.T) {

@@ -4,7 +4,8 @@
 //
 // Invariants, while a quorum of honest members is connected:
 //
-//  1. Byzantine members cannot move a timeout outside the range that honest members' delays give.
+//  1. Byzantine members cannot move a timeout outside the range that honest members' delays give,
+//     except that a proven leader can add half of T, for a hundredth of the time.
 //  2. An honest member complains about no correct leader, because f Byzantine members
 //     need only one honest complaint to replace it.
 //  3. A seal brings back no leader that was replaced.

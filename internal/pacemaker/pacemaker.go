@@ -77,6 +77,8 @@ type tenure struct {
 	isProven, isHandingOver bool
 	// peakLate is the highest Timeouts.BaseLate since the oldest timer started, and peakLateAt its last time.
 	peakLate, peakLateAt time.Duration
+	// usedCredit is for how long the leader has lately been beyond the deadline that a quorum's delays give.
+	usedCredit time.Duration
 	// If isReplaced, this member had gone on to successor before the leader's seal was committed, at sealedAt.
 	isReplaced bool
 	successor  certificate.MemberID
@@ -159,6 +161,8 @@ type Watch struct {
 	Until time.Duration
 	// IsQuorumHeard is false in a partition or a congested network, or with too many observers, when no leader could commit.
 	IsQuorumHeard bool
+	// elapsed is the time since the previous tick.
+	elapsed time.Duration
 }
 
 // Tick updates the timeouts, after peers.Tracker.Tick. The caller then passes the result to CheckLeader.
@@ -167,14 +171,13 @@ func (p *Pacemaker) Tick() Watch {
 	heardCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool {
 		return p.peers.GetSilence(peer) <= p.timeouts.Silence*3/4 && peer.Heartbeat.State != wire.StateObserver
 	})
-	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize()}
-	elapsed := p.now - p.tickedAt
+	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize(), elapsed: p.now - p.tickedAt}
 	p.tickedAt = p.now
 	if p.votingSince == 0 && p.core.IsVoting() {
 		p.votingSince = p.now
 	}
 	// A long gap between two ticks shows that this process did not run, so that the silence it saw was its own.
-	if elapsed > 2*peers.HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
+	if watch.elapsed > 2*peers.HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
 		p.watchingSince = p.now
 	}
 	p.updateCatchUp()

@@ -1,12 +1,15 @@
 package pacemaker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -19,6 +22,34 @@ func slowQuorum(h *harness, delay time.Duration) {
 	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay, peer.BlockCost = delay, 100_000 })
 }
 
+func slowLeader(h *harness) { h.fakePeers[h.Leader()].RoundTrip = time.Second }
+
+func TestSlowLeadersCreditIsLimited(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare func(*harness)
+		timeout time.Duration
+	}{
+		"used":       {useCredit, minLateTimeout + 20*time.Millisecond},
+		"regained":   {func(h *harness) { useCredit(h); h.runFor(10 * time.Second) }, minLateTimeout * 3 / 2},
+		"new leader": {func(h *harness) { h.EnterView(1); slowLeader(h) }, minLateTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startSettled(t)
+			test.prepare(h)
+			startTimer(h)
+			h.requireComplaint(test.timeout, h.view+1)
+		})
+	}
+}
+
+// useCredit has a slow leader be 100 ms late.
+func useCredit(h *harness) {
+	slowLeader(h)
+	startTimer(h)
+	h.requireNoComplaint(minLateTimeout + 100*time.Millisecond)
+	h.timedAt, h.observed.Wait = 0, 0
+}
+
 func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 	loseLeader := func(h *harness) { h.isCommitting, h.fakePeers[0].IsSilent = false, true }
 	for name, test := range map[string]struct {
@@ -26,13 +57,15 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 		delay time.Duration
 	}{
 		"evidence":                     {func(h *harness) { h.accused = append(h.accused, 0) }, 0},
+		"invalid signature":            {func(h *harness) { h.peers.Penalize(0, "a test") }, 0},
+		"late on a slow machine":       {func(h *harness) { slowLeader(h); startTimer(h) }, minLateTimeout * 3 / 2},
 		"invalid cut":                  {func(h *harness) { h.observed.Fault = "an invalid cut" }, 0},
 		"late cut":                     {startTimer, minLateTimeout},
 		"late while busy":              {func(h *harness) { h.observed.IsBusy = true; startTimer(h) }, minLateTimeout},
 		"late with a slow quorum":      {func(h *harness) { slowQuorum(h, 90*time.Millisecond); startTimer(h) }, minLateTimeout + 150*time.Millisecond},
 		"late with a very slow quorum": {func(h *harness) { slowQuorum(h, time.Second); startTimer(h) }, 2 * minLateTimeout},
 		"late after a pause":           {func(h *harness) { startTimer(h); h.SetTime(h.now + time.Minute) }, minLateTimeout + peers.TickInterval},
-		"no commit":                    {stallCommits, clock.MaxSkew},
+		"no commit":                    {stallCommits, peers.IdleBlockInterval + minLateTimeout + 40*time.Millisecond},
 		"no commit during a check":     {func(h *harness) { stallCommits(h); h.observed.BuildTime = 2 * time.Second }, 4*time.Second + minLateTimeout + 40*time.Millisecond},
 		"silent":                       {func(h *harness) { loseLeader(h); h.observed.HasInputs = true }, peers.HeartbeatInterval + peers.MinDelay},
 		"silent beside large blocks": {func(h *harness) {
@@ -63,6 +96,32 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 			h := startSettled(t)
 			test.cause(h)
 			h.requireComplaint(test.delay, h.view+1)
+		})
+	}
+}
+
+func TestSlowMachinesDoNotDelayTheComplaintAboutASilentSite(t *testing.T) {
+	const peakDelay = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		silentIDs []int
+		timeout   time.Duration
+		view      uint64
+	}{
+		"the whole site":  {[]int{0, 1}, peers.HeartbeatInterval + peakDelay, 1},
+		"only the leader": {[]int{0}, peers.HeartbeatInterval + peakDelay + 3*(peakDelay-peers.MinDelay), 1},
+		"another site":    {[]int{0, 2}, peers.HeartbeatInterval + peakDelay + 3*(peakDelay-peers.MinDelay), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startSettled(t)
+			members := slices.Clone(h.membership.Members())
+			members[0].Site, members[1].Site = "east", "east"
+			h.membership = require.Value(certificate.NewMembership(0, members))
+			slowQuorum(h, 90*time.Millisecond)
+			h.isCommitting, h.observed.HasInputs = false, true
+			for _, id := range test.silentIDs {
+				h.fakePeers[id].IsSilent = true
+			}
+			h.requireComplaint(test.timeout, test.view)
 		})
 	}
 }

@@ -68,6 +68,11 @@ func discountPeak(peak time.Duration, blockCost int) time.Duration {
 	return (peak - 2*state.UnitDuration*time.Duration(blockCost)) * 3 / 4
 }
 
+// GetPeakDelay returns the longest recent round trip to the peer, plus the longest time that it says it took for a vote.
+func (p *Peer) GetPeakDelay() time.Duration {
+	return slices.Max(p.roundTrips[:]) + min(max(p.Heartbeat.ProcessingDelay, 0), MaxDelay)
+}
+
 // hasVotedRecently outlasts a short catch-up, which a leader can cause by withholding its blocks.
 func (t *Tracker) hasVotedRecently(peer *Peer) bool {
 	return peer.VotingAt != 0 && t.now-peer.VotingAt < 2*MaxDelay
@@ -102,7 +107,7 @@ func (t *Tracker) UpdateMeasurements() {
 			continue
 		}
 		roundTrips := peer.roundTrips[:min(peer.roundTripCount, len(peer.roundTrips))]
-		peerPeak := slices.Max(roundTrips) + min(max(peer.Heartbeat.ProcessingDelay, 0), MaxDelay)
+		peerPeak := peer.GetPeakDelay()
 		usual := slices.Min(roundTrips) + 2*min(max(peer.Heartbeat.WriteDelay, 0), MaxDelay/2)
 		usualDelays = append(usualDelays, usual)
 		delays = append(delays, max(usual, discountPeak(peerPeak, max(blockCost, int(peer.Heartbeat.BlockCost)))))

@@ -7,9 +7,14 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// PenaltyDuration is how long a peer is ignored after it sends what no honest
-// member sends. It bounds the CPU time that invalid signatures can cost.
-const PenaltyDuration = time.Second
+const (
+	// PenaltyDuration is how long a peer is ignored after it first sends what no honest
+	// member sends. It bounds the CPU time that invalid signatures can cost.
+	PenaltyDuration = time.Second
+	// Further penalties double up to maxPenaltyDuration. The limits on a peer's frames and
+	// replies refill during a penalty, so one no longer than their bursts saves none of that work.
+	maxPenaltyDuration = 8 * PenaltyDuration
+)
 
 // Peer is what the heartbeats of another member have shown.
 type Peer struct {
@@ -26,6 +31,7 @@ type Peer struct {
 	VotingAt, AvailableAt time.Duration
 
 	ignoredUntil, distrustedUntil time.Duration
+	penalties                     HoldDown
 
 	roundTrips     [4]time.Duration
 	roundTripCount int
@@ -136,14 +142,19 @@ func (t *Tracker) IsIgnoring(id certificate.MemberID) bool {
 
 // Distrust excludes a peer as a relay and as the next leader, since its own messages wait behind its flood or its penalty.
 func (t *Tracker) Distrust(id certificate.MemberID) {
-	t.GetPeer(id).distrustedUntil = t.now + PenaltyDuration + ProvenPeriod
+	peer := t.GetPeer(id)
+	peer.distrustedUntil = max(t.now+PenaltyDuration, peer.ignoredUntil) + ProvenPeriod
 }
 
 // Penalize ignores and distrusts a peer that sent an invalid message.
 func (t *Tracker) Penalize(id certificate.MemberID, cause string) {
-	if !t.IsIgnoring(id) {
-		t.GetPeer(id).ignoredUntil = t.now + PenaltyDuration
-		t.Distrust(id)
-		t.logger.Warn("ignoring a peer that sent an invalid message", "peer", id, "cause", cause)
+	if t.IsIgnoring(id) {
+		return
 	}
+	peer := t.GetPeer(id)
+	peer.penalties.RecordFailure(t.now)
+	duration := min(peer.penalties.Duration()/ProvenPeriod*PenaltyDuration, maxPenaltyDuration)
+	peer.ignoredUntil = t.now + duration
+	t.Distrust(id)
+	t.logger.Warn("ignoring a peer that sent an invalid message", "peer", id, "cause", cause, "duration", duration.String())
 }

@@ -171,7 +171,7 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 		}
 		for _, requirement := range r.requirements {
 			if count := len(holders[requirement.Role]); count < int(requirement.Count) {
-				report(r, requirement.Role, "needs %d reviewers with the role %q, and %d principals hold it", requirement.Count, requirement.Role, count)
+				report(r, requirement.Role, "needs %d of the role %q as reviewers, and the registry has %d", requirement.Count, requirement.Role, count)
 			}
 		}
 	}

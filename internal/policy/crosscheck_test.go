@@ -35,7 +35,7 @@ func TestFindProblems(t *testing.T) {
 		`forbid (principal in Role::"contracor", action, resource);`:                                                                              `which no principal holds; a registered role is "contractor"`,
 		`forbid (principal == Principal::"bobby", action, resource);`:                                                                             `the principal "bobby", which is not registered or is revoked`,
 		forbid + `{ principal in [Role::"device", Role::"Manager"] };`:                                                                            `a registered role is "manager"`,
-		`@reviewers("2 manager") ` + permit + ";":                                                                                                 `needs 2 reviewers with the role "manager", and 1 principals hold it`,
+		`@reviewers("2 manager") ` + permit + ";":                                                                                                 `needs 2 of the role "manager" as reviewers, and the registry has 1`,
 		forbid + `{ principal.site != context.site };`:                                                                                            "(the principal does not have the attribute `site`) for these principals: bob",
 		forbid + `{ principal has site && principal.site != context.site };`:                                                                      "",
 		forbid + `{ !(principal has site) || principal.site != context.site };`:                                                                   "",

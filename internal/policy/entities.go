@@ -79,9 +79,10 @@ type Request struct {
 	Action, Resource string
 	Context          certificate.Context
 	Time             certificate.Timestamp
-	// TimeLag is how far Time may be behind the true time. A request whose policies read the time is then evaluated twice.
-	TimeLag    time.Duration
-	BreakGlass bool
+	// TimeLag is how far Time may be behind the true time, and TimeLead how far ahead. A request
+	// whose policies read the time is evaluated once more for each that is not 0.
+	TimeLag, TimeLead time.Duration
+	BreakGlass        bool
 	// Delay is 0 unless the request asks for a later use window, whose start is then Time.
 	Delay time.Duration
 	// LaterPrincipal is nil unless Principal has other roles at the start of that window. The request is then evaluated for both.

@@ -127,8 +127,8 @@ func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
 }
 
 func (s *Set) evaluateCandidates(e *evaluation) (result Result) {
-	if e.request.TimeLag != 0 && e.readsTime() {
-		result = s.computeResultAtBothTimes(e)
+	if (e.request.TimeLag != 0 || e.request.TimeLead != 0) && e.readsTime() {
+		result = s.computeResultAtAllTimes(e)
 	} else {
 		result = s.computeResult(e)
 	}

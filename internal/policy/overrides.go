@@ -58,14 +58,20 @@ func ListOverrides(current map[string]certificate.Context, changes certificate.C
 		}
 	}
 	for _, resource := range slices.Sorted(maps.Keys(after)) {
-		if ancestors := after.listAncestors(resource); len(ancestors) > 0 {
-			overrides = append(overrides, listResourceOverrides(before, after, resource, ancestors[0])...)
-		}
+		overrides = append(overrides, ListResourceOverrides(before, after, resource)...)
 	}
 	return overrides
 }
 
-func listResourceOverrides(before, after registrations, resource, ancestor string) (overrides []Override) {
+// ListResourceOverrides returns the overrides that a change from current to next introduces for resource,
+// which next must register. Both must hold the registrations of resource and of its ancestors.
+func ListResourceOverrides(current, next map[string]certificate.Context, resource string) (overrides []Override) {
+	before, after := registrations(current), registrations(next)
+	ancestors := after.listAncestors(resource)
+	if len(ancestors) == 0 {
+		return nil
+	}
+	ancestor := ancestors[0]
 	for attribute, value := range after[ancestor].All() {
 		if hasEqualField(after[resource], after[ancestor], attribute) {
 			continue

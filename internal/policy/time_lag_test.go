@@ -30,6 +30,24 @@ func TestRequestWithATimeLagNeedsBothTimes(t *testing.T) {
 	}
 }
 
+// The request is at 12:00, and its lead reaches back to 10:00.
+func TestRequestWithATimeLeadNeedsBothTimes(t *testing.T) {
+	const before, after = ` when { Request::"current".time < datetime("2027-01-01T11:00:00Z") };`, ` when { Request::"current".time > datetime("2027-01-01T11:00:00Z") };`
+	const permit, forbid = ` permit (principal, action, resource)`, ` forbid (principal, action, resource)`
+	for text, expected := range map[string]string{
+		permit + after:              "policy_error [policy0] []",
+		permitAll + forbid + before: "policy_error [policy1] []",
+		permit + after + ` @reviewers("1 manager")` + permit + before: "permitted [policy0 policy1] [{manager 1}]",
+	} {
+		for _, lag := range []time.Duration{0, time.Hour} {
+			request := newRequest()
+			request.TimeLag, request.TimeLead = lag, 2*time.Hour
+			result := require.Value(policy.Compile(text)).Evaluate(request)
+			require.Equal(t, text, fmt.Sprint(result.Reason, result.PolicyIDs, result.Requirements), expected)
+		}
+	}
+}
+
 func TestReviewWithATimeLagNeedsBothTimes(t *testing.T) {
 	set := require.Value(policy.Compile(`forbid (principal, action == Action::"approval.review", resource)
 		when { Request::"current".time > datetime("2027-01-01T13:00:00Z") };`))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
@@ -59,7 +59,7 @@ func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 		LogSize: uint64(len(entries)), Root: memberdir.ComputeRoot(entries), Predecessor: options.Predecessor,
 	})
 	if err == nil {
-		err = logstore.CheckGenesis(council.Genesis().Header(), entries)
+		err = segment.CheckGenesis(council.Genesis().Header(), entries)
 	}
 	return council, entries, err
 }

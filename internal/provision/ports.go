@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
 	"strconv"
 	"sync"
@@ -85,6 +86,10 @@ func probePort(address string) error {
 	// A child that forked while the listener was open would hold the port until its
 	// exec. On other systems package net takes this lock itself, and must not find it held.
 	if runtime.GOOS == "linux" {
+		// Package os forks once without the lock, to test for pidfd support. FindProcess waits for that test.
+		if process, err := os.FindProcess(os.Getpid()); err == nil {
+			_ = process.Release() // it only closes the pidfd
+		}
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}

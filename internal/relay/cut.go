@@ -9,7 +9,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// A large cut crosses the WAN once for each site. No timer depends on that: a member that lacks a cut gets it from
+// The leader sends a large cut once for each site. No timer depends on that: a member that lacks a cut gets it from
 // a peer whose heartbeat shows it, and asks the leader directly before it complains.
 
 // minRelayedCutSize is the size in bytes from which a cut is worth a relay's delay.
@@ -17,46 +17,53 @@ const minRelayedCutSize = 1 << 10
 
 func isRelayable(cut *wire.Cut) bool { return wire.EstimateSize(cut) >= minRelayedCutSize }
 
-// getsRelayedCuts reports whether peer names a relay that can pass it the cuts of the leader at leaderSite.
-func (r *Router) getsRelayedCuts(member *certificate.Member, leaderSite string) bool {
-	route := r.peers.GetPeer(member.ID).Heartbeat.Route
-	if member.ID == r.self {
+// getsRelayedCuts reports whether member names a relay that can pass it the leader's cuts.
+func (r *Router) getsRelayedCuts(member certificate.MemberID) bool {
+	route := r.peers.GetPeer(member).Heartbeat.Route
+	if member == r.self {
 		route = r.Route()
 	}
-	return route.HasRelay && route.Relay != r.core.Leader() && member.Site != leaderSite && !r.peers.Measurements().IsSingleSite &&
+	return route.HasRelay && route.Relay != r.core.Leader() && !r.peers.Measurements().IsSingleSite &&
 		(route.Relay == r.self || r.canRelay(r.peers.GetPeer(route.Relay)))
 }
 
 // ListDirectRecipients returns the members to which the leader sends a large cut itself.
 func (r *Router) ListDirectRecipients() (recipients []certificate.MemberID) {
-	leader, _ := r.core.Membership().Find(r.core.Leader())
 	for _, member := range r.core.Membership().Members() {
-		if member.ID != leader.ID && !r.getsRelayedCuts(&member, leader.Site) {
+		if member.ID != r.core.Leader() && !r.getsRelayedCuts(member.ID) {
 			recipients = append(recipients, member.ID)
 		}
 	}
 	return recipients
 }
 
-// SendCut sends the leader's own cut. Until it has committed, its deadline leaves no time for a relay that withholds one.
-func (r *Router) SendCut(cut *wire.Cut) {
-	if isRelayable(cut) && r.hasLeaderCommitted() {
-		r.network.Multicast(r.ListDirectRecipients(), cut)
-	} else {
-		r.sendToRoutes(cut, func(*peers.Peer) bool { return true })
-	}
+// CountLiveDirectRecipients returns the copies of a large cut that the leader sends. A member that is down gets none.
+func (r *Router) CountLiveDirectRecipients() int {
+	direct := r.ListDirectRecipients()
+	return r.peers.CountLivePeers(func(peer *peers.Peer) bool { return slices.Contains(direct, peer.ID) })
 }
 
-// RelayCut takes a new cut with a valid signature. A relay passes it on, and a member that got it from another follower starts to time its relay.
+// SendCut sends the leader's own cut, and returns its recipients. Until the leader has committed, its deadline leaves no time for a relay that withholds one.
+func (r *Router) SendCut(cut *wire.Cut) (recipients []certificate.MemberID) {
+	if isRelayable(cut) && r.hasLeaderCommitted() {
+		recipients = r.ListDirectRecipients()
+	} else {
+		recipients = r.listRecipients(func(*peers.Peer) bool { return true })
+	}
+	r.network.Multicast(recipients, cut)
+	return recipients
+}
+
+// RelayCut takes a new cut with a valid signature. A relay passes it on, and a member that had to get it from another member starts to time its relay.
 func (r *Router) RelayCut(now time.Duration, from certificate.MemberID, cut *wire.Cut) {
 	switch route := r.Route(); {
 	case !isRelayable(cut):
 	case !route.HasRelay:
 		direct := r.ListDirectRecipients()
 		r.sendToRoutes(cut, func(peer *peers.Peer) bool {
-			return peer.Heartbeat.Route.UsesRelay(r.self) && !slices.Contains(direct, peer.ID)
+			return peer.Heartbeat.Route.UsesRelay(r.self) && peer.ID != r.core.Leader() && !slices.Contains(direct, peer.ID)
 		})
-	case from != route.Relay && from != r.core.Leader() && !slices.Contains(r.ListDirectRecipients(), r.self):
+	case from != route.Relay && (from != r.core.Leader() || r.hasLeaderCommitted()) && !slices.Contains(r.ListDirectRecipients(), r.self):
 		r.selector.awaitCut(now, cut.Height)
 	}
 }

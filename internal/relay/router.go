@@ -60,21 +60,34 @@ func (r *Router) ResetView() {
 	r.users, r.bundles = nil, nil
 }
 
-// Tick times the relays and chooses this member's. The leader and members that do not vote use none,
-// since the leader's pace depends on its QCs and the others have no vote to time one by.
-// After a relay fails, the member takes votes directly for directPeriod.
+// Tick times the relays and chooses this member's. After a relay fails, the member takes votes directly for directPeriod.
 func (r *Router) Tick(now, directPeriod time.Duration) {
 	measured := r.peers.Measurements()
-	var candidates []certificate.MemberID
-	if self, isMember := r.core.Membership().Find(r.self); isMember && r.core.IsVoting() && r.core.Leader() != r.self {
-		// Allowing only lower IDs rules out cycles. In a council without a WAN, one relay serves all.
-		for _, member := range r.core.Membership().Members() {
-			if member.ID < r.self && (measured.IsSingleSite || member.Site == self.Site) && r.canRelay(r.peers.GetPeer(member.ID)) {
-				candidates = append(candidates, member.ID)
-			}
+	r.selector.update(now, measured.Reply, directPeriod, r.listCandidates(), r.core.IsVoting() && !measured.IsSingleSite)
+}
+
+// listCandidates returns the members that may be this member's relay, best first. Allowing only lower IDs rules out cycles.
+// A relay handles three times the messages of a leader, so on a WAN a leader that has committed counts as the highest ID.
+// Any other leader uses no relay, and nor does a member that has no vote to time one by.
+func (r *Router) listCandidates() (candidates []certificate.MemberID) {
+	measured, leader := r.peers.Measurements(), r.core.Leader()
+	hasMeasuredWAN := measured.PeakDelay > 0 && !measured.IsSingleSite
+	isLeaderLast := hasMeasuredWAN && r.hasLeaderCommitted()
+	self, isMember := r.core.Membership().Find(r.self)
+	if !isMember || !r.core.IsVoting() || r.self == leader && !isLeaderLast {
+		return nil
+	}
+	for _, member := range r.core.Membership().Members() {
+		isLower := member.ID < r.self
+		if isLeaderLast {
+			isLower = member.ID != leader && (isLower || r.self == leader)
+		}
+		// In a council without a WAN, one relay serves all.
+		if isLower && (measured.IsSingleSite || member.Site == self.Site) && r.canRelay(r.peers.GetPeer(member.ID)) {
+			candidates = append(candidates, member.ID)
 		}
 	}
-	r.selector.update(now, measured.Reply, directPeriod, candidates, r.core.IsVoting() && !measured.IsSingleSite)
+	return candidates
 }
 
 func (r *Router) canRelay(peer *peers.Peer) bool {

@@ -15,13 +15,17 @@ func TestChoiceOfRelay(t *testing.T) {
 		change   func(*harness)
 		expected wire.Route
 	}{
-		"lowest ID of the site": {5, func(*harness) {}, useRelay(1)},
-		"no higher ID":          {1, func(h *harness) { h.heartbeats[3].Route = takeBundles }, takeBundles},
-		"no chain of relays":    {5, func(h *harness) { h.heartbeats[1].Availability = wire.AvailabilityStopping }, takeBundles},
-		"no WAN":                {5, func(h *harness) { h.roundTrip = time.Millisecond }, useRelay(0)},
-		"no bundles without it": {0, func(h *harness) { h.roundTrip = time.Millisecond }, wire.Route{}},
-		"the leader":            {5, func(h *harness) { h.leader = 5 }, takeBundles},
-		"catching up":           {5, func(h *harness) { h.isSyncing = true }, wire.Route{}},
+		"lowest ID of the site":  {5, func(*harness) {}, useRelay(1)},
+		"no higher ID":           {1, func(h *harness) { h.heartbeats[3].Route = takeBundles }, takeBundles},
+		"no chain of relays":     {5, func(h *harness) { h.heartbeats[1].Availability = wire.AvailabilityStopping }, takeBundles},
+		"no WAN":                 {5, func(h *harness) { h.roundTrip = time.Millisecond }, useRelay(0)},
+		"no bundles without it":  {0, func(h *harness) { h.roundTrip = time.Millisecond }, wire.Route{}},
+		"the leader":             {0, func(h *harness) { h.heartbeats[2].Route = takeBundles }, useRelay(2)},
+		"not the leader":         {2, func(*harness) {}, takeBundles},
+		"a new leader":           {5, func(h *harness) { h.leader, h.isLeaderNew = 5, true }, takeBundles},
+		"a new leader as relay":  {2, func(h *harness) { h.isLeaderNew = true }, useRelay(0)},
+		"the leader without WAN": {5, func(h *harness) { h.leader, h.roundTrip = 5, time.Millisecond }, wire.Route{}},
+		"catching up":            {5, func(h *harness) { h.isSyncing = true }, wire.Route{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t, test.self)

@@ -57,7 +57,7 @@ func (s *selector) awaitCut(now time.Duration, height uint64) {
 // update bans a relay whose QC or cut is late, and chooses the first usable candidate.
 // Without one, the member takes bundles if canTakeBundles and no QC was late recently.
 func (s *selector) update(now, replyTimeout, directPeriod time.Duration, candidates []certificate.MemberID, canTakeBundles bool) {
-	// The other peer's copy of a cut was requested, so it has already taken a round trip more than the relay's.
+	// The other peer's copy of a cut has taken a path that is no shorter than the relay's.
 	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout || s.cutAwaitedAt != 0 && now-s.cutAwaitedAt > replyTimeout/4 {
 		if s.bundleHoldDown.RecordFailure(now); s.route.HasRelay {
 			s.holdDowns[s.route.Relay].RecordFailure(now)

@@ -39,7 +39,7 @@ func (r *Replica) sendVotes(message *wire.Votes) {
 // the blocks that vote adds, and that a later block follows, whose QC will finalize them.
 func (r *Replica) canDeferCommit(vote *certificate.SignedStatement) bool {
 	last := r.deferral.requested
-	if !r.router.Route().HasRelay || r.now-r.deferral.requestedAt >= maxCommitDeferral || r.orderer.IsTiming() ||
+	if !r.router.Route().HasRelay || r.isLeader() || r.now-r.deferral.requestedAt >= maxCommitDeferral || r.orderer.IsTiming() ||
 		last.Epoch != vote.Epoch || last.View != vote.View || !r.core.HasPreparedChild(vote) {
 		return false
 	}

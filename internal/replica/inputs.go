@@ -23,15 +23,16 @@ func (h *orderingHost) ReadOrderingClocks() (time.Duration, certificate.Timestam
 
 func (h *orderingHost) Send(to certificate.MemberID, message wire.Message) { h.host.Send(to, message) }
 func (h *orderingHost) Broadcast(message wire.Message)                     { h.host.Broadcast(message) }
-func (h *orderingHost) SendCut(cut *wire.Cut)                              { h.router.SendCut(cut) }
+func (h *orderingHost) SendCut(cut *wire.Cut) []certificate.MemberID       { return h.router.SendCut(cut) }
 func (h *orderingHost) StartJob(job *ordering.Job)                         { h.host.StartJob(job) }
 func (h *orderingHost) Refuse(input *state.Input, err error)               { h.host.Refuse(input, err) }
 func (h *orderingHost) IsIgnoring(peer certificate.MemberID) bool          { return h.peers.IsIgnoring(peer) }
 func (h *orderingHost) MayRedeem() bool                                    { return (*Replica)(h).mayRedeem() }
 func (h *orderingHost) TakePadding(height uint64) bool                     { return (*Replica)(h).takePadding(height) }
 
-func (h *orderingHost) RelayCut(from certificate.MemberID, cut *wire.Cut) {
+func (h *orderingHost) RelayCut(from certificate.MemberID, cut *wire.Cut) (isRepair bool) {
 	h.router.RelayCut(h.now, from, cut)
+	return from != h.core.Leader() && !h.router.Route().UsesRelay(from)
 }
 
 func (h *orderingHost) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {
@@ -90,7 +91,7 @@ func (r *Replica) updateTiming() {
 	timeouts := r.pacemaker.Timeouts()
 	r.orderer.SetTiming(ordering.Timing{
 		Delay: timeouts.Delay, Late: timeouts.BaseLate, UsualLate: timeouts.UsualLate,
-		IsSingleSite: timeouts.IsSingleSite, CutFanOut: len(r.router.ListDirectRecipients()),
+		IsSingleSite: timeouts.IsSingleSite, CutFanOut: r.router.CountLiveDirectRecipients(),
 	})
 }
 

@@ -152,3 +152,6 @@ func (r *Replica) explainState(reachable []*peers.Peer) string {
 	}
 	return ""
 }
+
+// IsVoting reports whether Status would have wire.StateVoting.
+func (r *Replica) IsVoting() bool { return r.core.IsVoting() }

@@ -99,6 +99,9 @@ func (r *livenessRun) getPort(member *process) *apiPort {
 
 func (a *apiPort) hasEnded() bool { return a.process.node.process != a.process }
 
+// keepsStreams is false for a member that does not vote, whose streams package api refuses or ends.
+func (a *apiPort) keepsStreams() bool { return !a.hasEnded() && a.process.replica.IsVoting() }
+
 // runTask calls finish after work of the given cost, once the process is not paused. Only an honest member on a host pays.
 func (a *apiPort) runTask(cost time.Duration, finish func()) {
 	switch p := a.process; {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -44,7 +43,7 @@ func TestWithheldVotesDoNotReplaceCorrectLeaders(t *testing.T) {
 func TestTimeoutAtTheDecidingVoteKeepsTheBlock(t *testing.T) {
 	t.Parallel()
 	hasEndedInView := map[uint64]bool{}
-	for delay := clock.MaxSkew - 100*time.Millisecond; delay <= clock.MaxSkew+100*time.Millisecond; delay += 4 * time.Millisecond {
+	for delay := 1050 * time.Millisecond; delay <= 1250*time.Millisecond; delay += 4 * time.Millisecond {
 		s := startScenario(t, 4)
 		releaseAt := s.now + delay
 		s.addRule(rule{getDelay: func(_, _ *node, message wire.Message) time.Duration {

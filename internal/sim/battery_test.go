@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -52,17 +53,20 @@ const frozenSiteScenario = "leader-site-frozen"
 
 // batteryStrategies follow the scenarios of the same names on real machines. journal/attacks-on-the-request-path.md has results.
 var batteryStrategies = map[string]*Strategy{
-	"steady":                  makeBatteryStrategy(2000),
-	"steps":                   makeBatteryStrategy(4500, setPeakRates(15_000, 18_000, 22_000)),
-	"overload":                makeBatteryStrategy(4000, setPeakRates(30_000)),
-	"overload-2-cores":        makeBatteryStrategy(4000, setPeakRates(30_000), setClientCores(2)),
-	frozenSiteScenario:        makeBatteryStrategy(2500),
-	"censor":                  makeBatteryStrategy(4000, censoringLeader, serveClients),
-	"censor-colluders":        makeBatteryStrategy(4000, censoringLeader, serveClients, addColluders),
-	"ten-censors":             makeBatteryStrategy(6000, censoringLeaders, serveClients),
-	"ten-mute":                makeBatteryStrategy(6000, muteLeaders, serveClients),
-	"withhold-slow":           makeBatteryStrategy(4000, slowLeader, withholdCalls),
-	"withhold-slow-colluders": makeBatteryStrategy(4000, slowLeader, withholdCalls, addColluders),
+	"steady":                     makeBatteryStrategy(2000),
+	"steps":                      makeBatteryStrategy(4500, setPeakRates(15_000, 18_000, 22_000)),
+	"overload":                   makeBatteryStrategy(4000, setPeakRates(30_000)),
+	"overload-2-cores":           makeBatteryStrategy(4000, setPeakRates(30_000), setClientCores(2)),
+	frozenSiteScenario:           makeBatteryStrategy(2500),
+	frozenSiteScenario + "-peak": makeBatteryStrategy(2500, setPeakRates(8000)),
+	"censor":                     makeBatteryStrategy(4000, censoringLeader, serveClients),
+	"censor-colluders":           makeBatteryStrategy(4000, censoringLeader, serveClients, addColluders),
+	"ten-censors":                makeBatteryStrategy(6000, censoringLeaders, serveClients),
+	"ten-mute":                   makeBatteryStrategy(6000, muteLeaders, serveClients),
+	"withhold-slow":              makeBatteryStrategy(4000, slowLeader, withholdCalls),
+	"withhold-slow-colluders":    makeBatteryStrategy(4000, slowLeader, withholdCalls, addColluders),
+	// With its redemptions, an incident exceeds the load for which waits are bounded.
+	"withhold-colluders-6000": makeBatteryStrategy(4000, setPeakRates(6000), addAttack("odd", complaints), withholdCalls, addColluders),
 	"relays-slow":             makeBatteryStrategy(4000, slowRelays, serveClients),
 	"relays-flood":            makeBatteryStrategy(4000, memberFlood, serveClients),
 	"relays":                  makeBatteryStrategy(4000, slowRelays, memberFlood, serveClients),
@@ -83,7 +87,7 @@ func BenchmarkBattery(b *testing.B) {
 				}
 				r.startCouncil()
 				r.startAttack()
-				if name == frozenSiteScenario {
+				if strings.HasPrefix(name, frozenSiteScenario) {
 					r.scheduleAfter(time.Second, r.freezeLeadersSite)
 				}
 				printCounters(r)

@@ -39,6 +39,8 @@ type checker struct {
 	cutHashes, preparedHashes map[certificate.Rank]certificate.Hash
 	// forkedViews has the views with two cuts at one height.
 	forkedViews map[wire.ViewID]bool
+	// bases has the prepare votes for a block that a new view names. A leader that signs two new views can also cut at that height.
+	bases map[certificate.Statement]bool
 }
 
 type knownBlock struct {
@@ -68,6 +70,7 @@ func (c *checker) initialize(s *simulation) {
 		cutHashes:        make(map[certificate.Rank]certificate.Hash),
 		preparedHashes:   make(map[certificate.Rank]certificate.Hash),
 		forkedViews:      make(map[wire.ViewID]bool),
+		bases:            make(map[certificate.Statement]bool),
 		childCount:       make(map[certificate.Hash]int),
 		honestSignatures: make(map[certificate.Statement][]certificate.SignedStatement),
 		requestIndexes:   make(map[certificate.RequestKey]uint64),
@@ -119,6 +122,11 @@ func listStatements(message wire.Message) []certificate.SignedStatement {
 func (c *checker) observeMessage(from *node, message wire.Message) {
 	if cut, isCut := message.(*wire.Cut); isCut {
 		c.observeCut(cut)
+	}
+	if newView, isNewView := message.(*wire.NewView); isNewView {
+		base := newView.Statement.Statement
+		base.Kind = certificate.KindPrepare
+		c.bases[base] = true
 	}
 	if from.isByzantine {
 		return
@@ -210,6 +218,9 @@ func (c *checker) observeCut(cut *wire.Cut) {
 
 // checkAgreement checks that honest members build one block from one cut, whatever each has verified, committed or fetched.
 func (c *checker) checkAgreement(voter *node, vote *certificate.Statement) {
+	if c.bases[*vote] {
+		return
+	}
 	first, found := c.preparedHashes[vote.Rank()]
 	if !found {
 		c.preparedHashes[vote.Rank()] = vote.Hash

@@ -47,7 +47,7 @@ func (l *memberLink) OpenStream(route *failover.Stream) failover.Sender {
 	if !l.client.isConnecting {
 		s.isSending = true
 		l.exchangeMessages(2*(handshakeRoundTripCount-1)*l.delay, func(isAnswered bool) {
-			if !isAnswered {
+			if !isAnswered || !s.server.port.keepsStreams() {
 				s.fail()
 				return
 			}
@@ -135,7 +135,7 @@ func (s *clientStream) sendBatch() {
 	}
 	c.runTask(streamMessageCost, func() {
 		r.scheduleAfter(s.link.delay, func() {
-			if s.server.port.hasEnded() {
+			if !s.server.port.keepsStreams() {
 				r.scheduleAfter(s.link.delay, s.fail)
 			} else {
 				s.server.receiveMessage(message)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/wal"
@@ -130,7 +130,7 @@ func (r *livenessRun) addFinalScores() {
 
 func (r *livenessRun) startCouncil() {
 	s, strategy := r.simulation, r.strategy
-	s.layout, s.walOptions = logstore.Layout{FrameBits: 8, SegmentBits: 20}, wal.Options{FileSize: 1 << 20}
+	s.layout, s.walOptions = segment.Layout{FrameBits: 8, SegmentBits: 20}, wal.Options{FileSize: 1 << 20}
 	s.network.siteCount, s.network.links = countSites(strategy.MemberCount), &links{megabits: strategy.LinkMegabits}
 	s.network.useNationalDelays()
 	s.isLivenessRun = true

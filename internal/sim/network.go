@@ -179,9 +179,9 @@ func (s *simulation) deliver(from, to *node, message wire.Message, frame []byte)
 	}
 	s.chargeCost(sendCost)
 	from.chargeHostCost(socketWriteCost + byteCost*time.Duration(len(frame))/2)
-	sentAt := s.now
+	sentAt := from.port.passFrame(s.now, len(frame))
 	if s.network.links != nil {
-		sentAt = s.network.links.sendBytes(s.now, from, to, len(frame))
+		sentAt = s.network.links.sendBytes(sentAt, from, to, len(frame))
 	}
 	delay, lastArrival := s.network.siteDelays[from.site][to.site], &s.network.lastArrivals[from.index][to.index]
 	*lastArrival = max(*lastArrival, sentAt+delay+s.drawDuration(0, delay/10))

@@ -31,6 +31,8 @@ type node struct {
 
 	// host is nil if the member has its cores to itself.
 	host *host
+	// port is the member's network interface.
+	port networkPort
 
 	disk    *memdisk.Disk
 	backups []*memdisk.Disk

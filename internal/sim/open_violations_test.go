@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -73,16 +72,4 @@ func TestRecoveryFromCostlyFloodsOfTwelvePrincipals(t *testing.T) {
 	}, func(r *livenessRun) {
 		stressCase{r.stress, t}.addHonestLoad(300, 12, requestShape{gateCount: 371}, false)
 	})
-}
-
-// A Byzantine origin's backlog of costly requests is limited only by the builder, so it keeps slow members busy after the overload.
-func TestRecoveryFromCostlyPaddingBesideAnOverload(t *testing.T) {
-	t.Parallel()
-	strategy := must(ParseStrategy(must(os.ReadFile("testdata/costly-padding-beside-an-overload.json"))))
-	for class, score := range RunStrategy(t.Context(), strategy, Trace{}).Scores {
-		if score.Ratio > 1 && !strings.Contains(score.Detail, slowRecovery.reason) {
-			t.Errorf("%s: %s", class, score.Detail)
-		}
-	}
-	expectViolation(t, slowRecovery, strategy, nil)
 }

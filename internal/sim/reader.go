@@ -45,12 +45,21 @@ func (r *reader) expectFrame(delay time.Duration, sent delivery) {
 		return
 	}
 	r.unreadSize += len(sent.frame)
-	r.process.sim.scheduleAfter(delay, func() {
-		r.arrived = append(r.arrived, sent)
-		if !r.isBusy {
-			r.readNextFrame()
+	s := r.process.sim
+	s.scheduleAfter(delay, func() {
+		if passedAt := r.process.node.port.passFrame(s.now, len(sent.frame)); passedAt > s.now {
+			s.scheduleAt(passedAt, func() { r.addFrame(sent) })
+		} else {
+			r.addFrame(sent)
 		}
 	})
+}
+
+func (r *reader) addFrame(sent delivery) {
+	r.arrived = append(r.arrived, sent)
+	if !r.isBusy {
+		r.readNextFrame()
+	}
 }
 
 func (r *reader) readNextFrame() {

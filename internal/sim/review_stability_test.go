@@ -57,6 +57,16 @@ func TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader(t *testing.T) {
 	c.finishLoad(0)
 }
 
+// A Byzantine origin's backlog of costly requests is limited only by the builder, so it keeps slow members busy after the overload.
+func TestRecoveryFromCostlyPaddingBesideAnOverload(t *testing.T) {
+	t.Parallel()
+	strategy := must(ParseStrategy(must(os.ReadFile("testdata/costly-padding-beside-an-overload.json"))))
+	for range 3 {
+		requireWithinBounds(t, strategy)
+		strategy.Seed++
+	}
+}
+
 // Nine principals make the members busy for a moment. A follower rebroadcasts requests of the tenth to all but the leader.
 func TestReviewEndOfBusyPeriod(t *testing.T) {
 	bursts := Tactic{Action: "pad", IntervalMs: 703, Count: 1300, PrincipalCount: colluderCount - 1}

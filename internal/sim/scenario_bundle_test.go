@@ -22,7 +22,7 @@ func TestOnlyCriticalSitesSendVotesBesideTheirBundles(t *testing.T) {
 		if isMessageOfType[*wire.Bundle](from, to, message) {
 			bundleCount++
 		} else if from.site != to.site && isMessageOfType[*wire.Votes](from, to, message) {
-			if voteCount++; to.id == 0 && carriesVote(message, certificate.KindPrepare) && !carriesVote(message, certificate.KindCommit) {
+			if voteCount++; to.id == 5 && carriesVote(message, certificate.KindPrepare) && !carriesVote(message, certificate.KindCommit) {
 				leadersSources[from.site] = true
 			}
 		}
@@ -30,7 +30,7 @@ func TestOnlyCriticalSitesSendVotesBesideTheirBundles(t *testing.T) {
 	})
 	s.runFor(300 * time.Millisecond)
 	blockCount := int(s.checker.getTip().Height - firstHeight)
-	s.require(len(leadersSources) == 1 && leadersSources[3], fmt.Sprintf("the leader's direct prepare votes from site 3, its third nearest, not from %v", leadersSources))
+	s.require(len(leadersSources) == 1 && leadersSources[3], fmt.Sprintf("direct prepare votes at the leader's relay from site 3, its third nearest, not from %v", leadersSources))
 	// Without bundles, 248 votes cross between sites. Each of 5 relays sends 4 bundles in each phase, and 4 more for a late vote.
 	s.require(voteCount <= 124*blockCount && bundleCount >= 38*blockCount && bundleCount <= 80*blockCount,
 		fmt.Sprintf("at most 124 votes and about 40 to 80 bundles for each of %d blocks, not %d and %d in all", blockCount, voteCount, bundleCount))
@@ -48,11 +48,11 @@ func TestRelaysThatSuppressVotesCostOneShortDelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startRelayScenario(t, 1, 2, 3, 4)
-			s.require(s.nodes[0].process.route.TakesBundles, "the leader to take bundles")
+			s.require(s.nodes[5].process.route.TakesBundles, "the leader's relay to take bundles")
 			s.adversary.rewrites = []rewrite{suppress}
 			s.requireLongestWait(s.nodes[5:], relayedLoadInterval, 400*time.Millisecond, 150*time.Millisecond)
 			s.requireLongestWait(s.nodes[5:], 10*time.Millisecond, time.Second, 60*time.Millisecond)
-			s.require(!s.nodes[0].process.route.TakesBundles && getStatus(s.nodes[0]).View == 0, "direct votes and no view change")
+			s.require(!s.nodes[5].process.route.TakesBundles && !s.nodes[0].process.route.TakesBundles && getStatus(s.nodes[0]).View == 0, "direct votes and no view change")
 		})
 	}
 }
@@ -97,7 +97,7 @@ func startDeferralScenario(t *testing.T) (s scenario, waiting, idle *node) {
 	s = startScenario(t, 31)
 	s.useNationalWAN()
 	s.runFor(time.Second)
-	return s, s.nodes[5], s.nodes[10]
+	return s, s.nodes[10], s.nodes[15]
 }
 
 func TestOnlyWaitingMembersGetEveryCommitQC(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 // relayedLoadInterval gives cuts that are large enough to go through the relays.
 const relayedLoadInterval = 700 * time.Microsecond
 
-// startRelayScenario returns 31 members on five sites 10 ms apart. Members 1 to 4
-// are the relays of their sites, and the leader is that of its own.
+// startRelayScenario returns 31 members on five sites 10 ms apart. Members 1 to 5
+// are the relays of their sites, and the leader uses member 5.
 func startRelayScenario(t *testing.T, byzantineIDs ...int) scenario {
 	t.Helper()
 	s := startScenario(t, 31, byzantineIDs...)
@@ -50,7 +50,7 @@ func TestOneCopyOfALargeCutCrossesEachLink(t *testing.T) {
 		return false
 	})
 	s.requireLongestWait(s.nodes, relayedLoadInterval, 200*time.Millisecond, 100*time.Millisecond)
-	s.require(len(copyCounts) > 5 && relayedCount == 20*len(copyCounts), fmt.Sprintf("20 members to get each of %d cuts from relays, not %d in all", len(copyCounts), relayedCount))
+	s.require(len(copyCounts) > 5 && relayedCount == 25*len(copyCounts), fmt.Sprintf("25 members to get each of %d cuts from relays, not %d in all", len(copyCounts), relayedCount))
 	for height, count := range copyCounts {
 		s.require(count == 4, fmt.Sprintf("4 copies of cut %d between sites, not %d", height, count))
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wal"
 )
 
@@ -65,7 +65,7 @@ type simulation struct {
 	// memberships holds the genesis membership and each one proposed since.
 	memberships []*certificate.Membership
 	privateKeys map[certificate.PublicKey]ed25519.PrivateKey
-	layout      logstore.Layout
+	layout      segment.Layout
 	walOptions  wal.Options
 
 	// nodes holds one machine for each member, and then a second one for each twin.
@@ -136,7 +136,7 @@ func allocateSimulation(config Config) *simulation {
 func newSimulation(config Config) *simulation {
 	s := allocateSimulation(config)
 	s.recoverPanic(func() {
-		s.layout = logstore.Layout{FrameBits: choose[uint8](s, 3, 6), SegmentBits: choose[uint8](s, 7, 20)}
+		s.layout = segment.Layout{FrameBits: choose[uint8](s, 3, 6), SegmentBits: choose[uint8](s, 7, 20)}
 		s.walOptions = wal.Options{FileSize: choose[int64](s, 32<<10, 128<<10)}
 		s.network.initialize(s)
 		s.createCouncil(engineerCount, 0, 0)

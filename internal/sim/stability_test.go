@@ -87,6 +87,17 @@ func TestGoodputAtFiveTimesTheCapacity(t *testing.T) {
 	}
 }
 
+// TestGoodputAtFiveTimesTheCapacity at the seeds after its own.
+func TestFiveTimesTheCapacityMeetsItsBoundsAtAnySeed(t *testing.T) {
+	t.Parallel()
+	for seed := *stressSeed + 1; seed <= *stressSeed+3; seed++ {
+		c := newStressCase(t, Strategy{RequestRate: 300, DurationMs: 4000, Stress: &Stress{CPUPercent: 500, PeakRates: []int{15_000}}}, seed)
+		if err := c.checkOverload(2700); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // Ten members are the fewest with five sites, of which the council can lose one.
 func TestStabilityWithAFrozenSiteAtPeakLoad(t *testing.T) {
 	c := startStressCase(t, Strategy{MemberCount: 10, RequestRate: 300, DurationMs: 2000, Stress: &Stress{CPUPercent: slowHostPercent, PeakRates: []int{8000}}})

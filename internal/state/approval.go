@@ -132,10 +132,15 @@ func (d *Directory) authenticateApproval(input *Input) error {
 	if d.isRecentApproval(input) {
 		return nil
 	}
-	cited := input.approval
-	if cited.certificate == nil {
-		return fmt.Errorf("%w: the state has no recent approval with this entry at index %d", ErrStaleCertificate, cited.Index)
+	if input.approval.certificate == nil {
+		return fmt.Errorf("%w: the state has no recent approval with this entry at index %d", ErrStaleCertificate, input.approval.Index)
 	}
+	return d.verifyApprovalCertificate(input)
+}
+
+// verifyApprovalCertificate checks the certificate in input, which must have one, whether or not its approval is recent.
+func (d *Directory) verifyApprovalCertificate(input *Input) error {
+	cited := input.approval
 	signedBy := cited.certificate.Header.MembershipHash
 	membership, isAccepted := d.findAcceptedMembership(signedBy)
 	if !isAccepted {

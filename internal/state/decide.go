@@ -85,7 +85,7 @@ func (d *Directory) evaluateAction(principal *Principal, input *Input) verdict {
 func (d *Directory) newActionRequest(principal *Principal, request *certificate.Request) policy.Request {
 	evaluated := policy.Request{
 		Principal: principal.Principal, Action: request.Action, Resource: request.Resource, Context: request.Context,
-		Time: d.time, TimeLag: d.timeLag.duration, BreakGlass: request.BreakGlass, FleetSize: request.Resources.Len(), Environment: d,
+		Time: d.time, TimeLag: d.timeLag.duration, TimeLead: d.timeLead, BreakGlass: request.BreakGlass, FleetSize: request.Resources.Len(), Environment: d,
 		Key: principal.describeSignature(request),
 	}
 	if request.NotBefore != 0 {

@@ -83,6 +83,7 @@ type Directory struct {
 	// timeLagReports holds, by member ID, that member's last statement of a time lag.
 	timeLagReports table[timeLag]
 	timeLag        timeLag
+	timeLead       time.Duration
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

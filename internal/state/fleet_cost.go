@@ -14,7 +14,7 @@ import (
 // A fleet request, a review of it and its revocation as a whole have a charge that
 // does not depend on the policy or the names, because estimating their work is work
 // that the sender must be charged for first. Once the input is authentic, it is
-// refused if the estimate exceeds that charge.
+// refused if the estimate exceeds that charge. estimateFleetDecision has an exception.
 const (
 	fleetBaseCost     = 32
 	fleetResourceCost = 2
@@ -47,6 +47,18 @@ func (d *Directory) getFleetCharge(resources certificate.ResourceSet) int {
 		cost += int(time.Duration(d.leases.countRows()) * scanWork / changeUnitWork)
 	}
 	return min(cost, maxChangeSetCost)
+}
+
+// estimateFleetDecision bounds deciding input, which evaluates the policy on the resources of subject. From Rules5 a small fleet
+// request pays only its estimate, which is about a quarter of the charge. Making that estimate takes no more than an action may.
+func (d *Directory) estimateFleetDecision(principal *Principal, input *Input, subject *certificate.Request) time.Duration {
+	charge := d.getFleetCharge(subject.Resources)
+	work := time.Duration(charge) * unitWork
+	if d.Rules() < certificate.Rules5 || !input.request.IsFleet() || charge > MaxActionCost {
+		return work
+	}
+	estimate := d.estimateFleetOnce(principal, input, subject)
+	return min(work, estimate.work+d.estimateFleetLeaseSearch(estimate.leaseSearch)+time.Duration(d.leases.countRows())*scanWork)
 }
 
 func getFleetWorkLimit(resources certificate.ResourceSet) time.Duration {

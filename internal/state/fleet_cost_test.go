@@ -118,3 +118,14 @@ func TestFleetConflictsWithALeaseBesideAClearedPrefix(t *testing.T) {
 	h.submit("ann", newFleet("x", "a", "a-b", "a/1"), certificate.ReasonLeaseHeld)
 	h.submit("ann", newFleet("x", "a", "a-b/2", "a/1"), permitted)
 }
+
+func TestSmallFleetCostsItsEstimateFromRules5(t *testing.T) {
+	h := newSelectionHarness(t, 1)
+	getCost := func(size int) int {
+		return h.leader.GetCost(h.sign(getUserName(0), newFleet("push", listUnits(size)...)))
+	}
+	if cost := getCost(20); cost < int(fleetWork/unitWork) || cost > baseCharge {
+		t.Errorf("a fleet of 20 resources costs %d units, expected %d to %d", cost, fleetWork/unitWork, baseCharge)
+	}
+	require.Equal(t, "the cost of 100 resources", getCost(100), 1+fleetBaseCost+100*fleetResourceCost)
+}

@@ -15,7 +15,7 @@ func (f *Forecast) HasRoom(input *Input) bool {
 	if f.baseTotal+f.excessTotal >= MaxBlockCost {
 		return false
 	}
-	return f.charges[input.Principal()] < baseCharge || !f.HasBacklog && f.excessTotal < getExcessLimit(f.baseTotal, 1, baseCharge)
+	return f.charges[input.Principal()] < baseCharge || !f.HasBacklog && f.excessTotal < getExcessLimit(f.baseTotal, 1, baseCharge, 0)
 }
 
 // Add counts an input for which HasRoom holds.

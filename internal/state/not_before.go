@@ -12,17 +12,26 @@ import (
 // The approval of a request with a NotBefore is valid from its decision, as any other, and its validity includes the
 // wait. Only the start of its use window is therefore a rule of its own: every table and every reader has the right expiry.
 
+// delayTolerance is how far a correct clock can be ahead of a block. The signer chooses the ID, so a later one gains no more delay.
+const delayTolerance = minTimeLag
+
+// hasFutureID reports whether the delay of request still depends on the block's time.
+func (d *Directory) hasFutureID(request *certificate.Request) bool {
+	return request.NotBefore != 0 && request.ID.Time() > d.time.Add(delayTolerance)
+}
+
 // delayRequest makes policies see the start of the use window as the time, and also the roles that principal has then.
-// Delay is counted from the request's ID, so that an evaluation which reads no time holds for every block.
+// Delay is counted from the request's ID, so that an evaluation which reads no time holds for every later block, unless hasFutureID.
 func (d *Directory) delayRequest(evaluated policy.Request, principal *Principal, request *certificate.Request) policy.Request {
 	start := max(evaluated.Time, request.NotBefore)
+	evaluated.TimeLead = start.Sub(max(evaluated.Time.Add(-evaluated.TimeLead), request.NotBefore))
 	evaluated.Time, evaluated.TimeLag = start, max(0, evaluated.Time.Add(evaluated.TimeLag).Sub(start))
-	evaluated.Delay = max(request.NotBefore.Sub(request.ID.Time()), time.Microsecond)
+	evaluated.Delay = max(request.NotBefore.Sub(min(request.ID.Time(), d.time.Add(delayTolerance))), time.Microsecond)
 	// The block that reaches a transition replaces the registry, so the result is the same in every state with this one.
 	if len(principal.Grants) > 0 && principal.transition <= request.NotBefore {
 		later := *principal
 		later.Keys = nil
-		later.evaluatePeriods(periodClock{evaluated.Time, evaluated.TimeLag})
+		later.evaluatePeriods(periodClock{evaluated.Time, evaluated.TimeLag, evaluated.TimeLead})
 		if !slices.Equal(later.Roles, principal.Roles) {
 			evaluated.LaterPrincipal = later.Principal
 		}

@@ -41,6 +41,23 @@ func TestUseWindowStartsAtNotBefore(t *testing.T) {
 	h.submit("ann", h.newUse(certificate.RequestRevoke, revoked), certificate.ReasonPermitted)
 }
 
+func TestFutureIDDoesNotExtendTheMaxDelay(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setPolicy(`@max_delay("1m") permit (principal, action, resource);`))
+	signFuture := func() *Input {
+		request := newDelayedAction("open", h.now().Add(5*time.Minute))
+		request.ID = h.newID(270 * time.Second)
+		return h.sign("ann", request)
+	}
+	h.submitInput(signFuture(), certificate.ReasonNoPermit)
+
+	// A member that has evaluated the request early must decide as the others do.
+	early := signFuture()
+	h.leader.Verify(&Verification{Groups: [][]*Input{{early}}})
+	h.commit(4 * time.Minute)
+	h.submitInput(early, certificate.ReasonPermitted)
+}
+
 func TestReviewedFleetStartsAtNotBefore(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, setPolicy(delayPolicy))

@@ -20,13 +20,19 @@ import (
 // noTransition is the transition time of a principal whose periods have no bound ahead.
 const noTransition = certificate.Timestamp(math.MaxInt64)
 
-// periodClock has both candidates for the true time. A period applies only if it contains both.
+// periodClock has the candidates for the true time, from time - lead to time + lag. A period applies only if it contains them all.
 type periodClock struct {
-	time certificate.Timestamp
-	lag  time.Duration
+	time      certificate.Timestamp
+	lag, lead time.Duration
 }
 
-func (d *Directory) getPeriodClock() periodClock { return periodClock{d.time, d.timeLag.duration} }
+func (d *Directory) getPeriodClock() periodClock {
+	return periodClock{d.time, d.timeLag.duration, d.timeLead}
+}
+
+func (c periodClock) hasOffsetsOf(other periodClock) bool {
+	return c.lag == other.lag && c.lead == other.lead
+}
 
 // evaluatePeriod returns the status that period gives, and lowers *transition to the block time of its next bound.
 func (c periodClock) evaluatePeriod(period certificate.Period, transition *certificate.Timestamp) Status {
@@ -36,10 +42,10 @@ func (c periodClock) evaluatePeriod(period certificate.Period, transition *certi
 	if period.ExpiresAt != 0 {
 		*transition = min(*transition, period.ExpiresAt.Add(-c.lag))
 	}
-	if period.HasStarted(c.time) {
+	if period.StartsAt == 0 || period.HasStarted(c.time.Add(-c.lead)) {
 		return StatusActive
 	}
-	*transition = min(*transition, period.StartsAt)
+	*transition = min(*transition, period.StartsAt.Add(c.lead))
 	return StatusNotStarted
 }
 
@@ -120,7 +126,7 @@ func (r *registry) findNextTransition() certificate.Timestamp {
 
 // isCurrentAt reports whether r has the statuses and roles that clock gives.
 func (r *registry) isCurrentAt(clock periodClock) bool {
-	return clock.lag == r.clock.lag && clock.time >= r.clock.time && clock.time < r.findNextTransition()
+	return clock.hasOffsetsOf(r.clock) && clock.time >= r.clock.time && clock.time < r.findNextTransition()
 }
 
 // advanceTo returns r as it is at clock, and the principals of r that it has evaluated again.
@@ -128,14 +134,14 @@ func (r *registry) advanceTo(clock periodClock) (next *registry, outdated []*Pri
 	if r.isCurrentAt(clock) {
 		return r, nil
 	}
-	if clock.lag == r.clock.lag {
+	if clock.hasOffsetsOf(r.clock) {
 		for principal := range r.transitions.iterateFrom("") {
 			if principal.transition > clock.time {
 				break
 			}
 			outdated = append(outdated, principal)
 		}
-	} else { // a lower lag can undo an expiry, for which r.transitions has no row
+	} else { // a lower lag can undo an expiry, and a higher lead a start, for which r.transitions has no row
 		for principal := range r.principals.iterateFrom("") {
 			if principal.hasPeriods() {
 				outdated = append(outdated, principal)
@@ -149,7 +155,7 @@ func (r *registry) advanceTo(clock periodClock) (next *registry, outdated []*Pri
 	return next, outdated
 }
 
-// applyTransitions updates the registry after a change of the block time or the time lag. A start has
+// applyTransitions updates the registry after a change of the block time, the time lag or the lead. A start has
 // the effects of a resumption, and an expiry those of a suspension or of the removal of a role.
 func (e *executor) applyTransitions() {
 	var outdated []*Principal

@@ -15,7 +15,7 @@ func (d *Directory) FindReader(publicKey certificate.PrincipalKey, now certifica
 	}
 	later := *principal
 	later.Keys = slices.Clone(principal.Keys)
-	later.evaluatePeriods(periodClock{d.time, max(d.timeLag.duration, now.Sub(d.time))})
+	later.evaluatePeriods(periodClock{d.time, max(d.timeLag.duration, now.Sub(d.time)), d.timeLead})
 	if later.Status == principal.Status && later.Principal == principal.Principal && slices.Equal(later.Keys, principal.Keys) {
 		return principal, key, true
 	}

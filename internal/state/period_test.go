@@ -198,7 +198,7 @@ func TestTimeLagAdvancesAnExpiryAndNotAStart(t *testing.T) {
 	reportLag := func(lag time.Duration) {
 		var inputs []*Input
 		for _, id := range []certificate.MemberID{1, 2} {
-			statement, _ := h.leader.Directory().newTimeLagStatement(id, uint64(lag/time.Second))
+			statement, _ := h.leader.Directory().newTimeLagStatement(id, int64(lag/time.Second))
 			inputs = append(inputs, NewStatementInput(h.chain.Sign(id, statement)))
 		}
 		h.commit(minTimeLagGap, inputs...)

@@ -13,7 +13,7 @@ type evaluationRecord struct {
 // into the processor's cache. It leaves costly actions out, whose time would pass for that of a slow verifier.
 func (d *Directory) preevaluate(input *Input) {
 	estimate, request := input.cost.Load(), &input.request // only an action on one resource, and its use, have a costRecord
-	if estimate == nil || estimate.registry != d.registry || estimate.work > unitWork || d.IsFrozen(input.getResource(), d.time) {
+	if estimate == nil || estimate.registry != d.registry || estimate.work > unitWork || d.IsFrozen(input.getResource(), d.time) || d.hasFutureID(request) {
 		return
 	}
 	principal, _ := d.FindPrincipal(request.Principal) // it has an estimate

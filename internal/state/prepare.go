@@ -43,6 +43,9 @@ func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResu
 	if err == nil && result.setsPolicy && d.Rules() >= certificate.Rules4 {
 		err = result.registry.policy.CheckInstallable()
 	}
+	if err == nil && d.Rules() >= certificate.Rules5 {
+		err = checkOverrides(d.registry, result.registry, changes)
+	}
 	return result, err
 }
 

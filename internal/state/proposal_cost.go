@@ -66,12 +66,15 @@ type changeSummary struct {
 	work           time.Duration
 	rules          certificate.RulesVersion
 	setsMembership bool
+	// changesResources is true if checkOverrides has work to do.
+	changesResources bool
 }
 
 func newChangeSummary(encoded []byte, rules certificate.RulesVersion) *changeSummary {
 	changes, _ := parseNewChangeSet(encoded, rules) // if it fails, the request is denied after that step
 	setsMembership := slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetMembership })
-	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules, setsMembership}
+	changesResources := changes.HasKind(certificate.ChangePutResource, certificate.ChangeDeleteResource)
+	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules, setsMembership, changesResources}
 }
 
 // summarizeChanges is summarizeChangesUnder for a pending change set, which every later rules version parses alike.
@@ -89,14 +92,19 @@ func (i *Input) summarizeChangesUnder(rules certificate.RulesVersion, encoded []
 	return summary
 }
 
-// getChangeSetCost returns the charge for the change set of input i. A
+// getChangeSetCost returns the charge for the change set of input, as rules parse it. A
 // governance request in parts, for which encoded is nil, has the highest charge, because
 // reading them is work that its sender must be charged for first.
-func (i *Input) getChangeSetCost(rules certificate.RulesVersion, encoded []byte) int {
+func (d *Directory) getChangeSetCost(input *Input, rules certificate.RulesVersion, encoded []byte) int {
 	if len(encoded) == 0 {
 		return maxChangeSetCost
 	}
-	return min(divideUp(i.summarizeChangesUnder(rules, encoded).work, changeUnitWork), maxChangeSetCost)
+	summary := input.summarizeChangesUnder(rules, encoded)
+	work := summary.work
+	if summary.changesResources && d.Rules() >= certificate.Rules5 {
+		work += maxOverrideCheckWork
+	}
+	return min(divideUp(work, changeUnitWork), maxChangeSetCost)
 }
 
 func checkChangeWork(work time.Duration) error {

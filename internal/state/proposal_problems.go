@@ -1,8 +1,10 @@
 package state
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strings"
+	"weak"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -12,22 +14,84 @@ import (
 // approves. It returns nothing for any other request. No decision depends on it: it can take seconds in a large
 // registry, and some of its findings are guesses that an administrator may overrule.
 func (d *Directory) ListProposalProblems(request *certificate.Request) []string {
-	changes := d.findProposedChanges(request)
+	changes, _ := d.findProposedChanges(request)
 	if !changes.MayDisableRestriction() {
 		return nil
 	}
+	return append(d.listPolicyProblems(changes), policy.SummarizeOverrides(d.listOverrides(changes))...)
+}
+
+// ProposedChanges is a change set that members must check before they admit its proposal or an approval of it.
+type ProposedChanges struct {
+	directory *Directory
+	changes   certificate.ChangeSet
+	encoded   []byte
+	// Key is equal for all ProposedChanges with the same change set and registry.
+	Key ProposedChangesKey
+}
+
+// ProposedChangesKey identifies the result of ProposedChanges.Check. It keeps no registry in memory.
+type ProposedChangesKey struct {
+	registry weak.Pointer[registry]
+	digest   certificate.Hash
+}
+
+// MayProposeChanges is a condition of FindProposedChanges that reads no change set.
+func (d *Directory) MayProposeChanges(request *certificate.Request) bool {
+	if request.Kind == certificate.RequestReview && request.Approve {
+		pending, ok := d.FindPending(request.Target.Principal, request.Target.ID)
+		if !ok || pending.isAction() {
+			return false
+		}
+	} else if request.Kind != certificate.RequestGovernance {
+		return false
+	}
+	principal, denial := d.checkSigner(request.Principal, request.KeyID)
+	return d.Rules() >= certificate.Rules5 && denial == 0 && principal.HasRole(certificate.RoleAdministrator)
+}
+
+// FindProposedChanges returns the change set that request proposes or approves, if that may disable a restriction.
+// Before Rules5 it returns none, because no waiver could overrule the check.
+func (d *Directory) FindProposedChanges(request *certificate.Request) (_ ProposedChanges, isFound bool) {
+	if !d.MayProposeChanges(request) {
+		return ProposedChanges{}, false
+	}
+	changes, encoded := d.findProposedChanges(request)
+	if !changes.MayDisableRestriction() {
+		return ProposedChanges{}, false
+	}
+	return ProposedChanges{d, changes, encoded, ProposedChangesKey{weak.Make(d.registry), sha256.Sum256(encoded)}}, true
+}
+
+// Check returns ErrDisablesRestriction for a problem that no waiver in the change set overrules. It can take seconds. It passes
+// a change set that the rules deny, since that denial is certified and final, which a refusal is not.
+func (p ProposedChanges) Check() error {
+	if _, err := p.directory.tryChangeSet(p.encoded, p.directory.logSize); err != nil {
+		return nil
+	}
+	overridden := p.changes.FindOverriddenAttributes()
+	overrides := slices.DeleteFunc(p.directory.listOverrides(p.changes), func(override policy.Override) bool { return overridden[override.Attribute] })
+	lines, waiver := policy.SummarizeOverrides(overrides), certificate.ChangeOverrideInherited
+	if len(lines) == 0 && !p.changes.HasKind(certificate.ChangeIgnoreProblems) {
+		lines, waiver = p.directory.listPolicyProblems(p.changes), certificate.ChangeIgnoreProblems
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	return newRestrictionError(lines[0], waiver)
+}
+
+func (d *Directory) listPolicyProblems(changes certificate.ChangeSet) []string {
 	check := policy.ProposalCheck{Current: d.Policy(), Rules: d.Rules(), LoadRegistry: d.copyRegistry}
 	problems, _ := check.ScreenChanges(changes) // a policy that does not compile is denied
-	problems = slices.DeleteFunc(problems, func(problem policy.Problem) bool { return !problem.BlocksChange })
-	return append(policy.SummarizeProblems(problems), policy.SummarizeOverrides(d.listOverrides(changes))...)
+	return policy.SummarizeProblems(slices.DeleteFunc(problems, func(problem policy.Problem) bool { return !problem.BlocksChange }))
 }
 
 // findProposedChanges returns nil unless an administrator proposes or approves a well-formed change set with request.
-func (d *Directory) findProposedChanges(request *certificate.Request) certificate.ChangeSet {
+func (d *Directory) findProposedChanges(request *certificate.Request) (_ certificate.ChangeSet, encoded []byte) {
 	if principal, ok := d.FindPrincipal(request.Principal); !ok || !principal.HasRole(certificate.RoleAdministrator) {
-		return nil
+		return nil, nil
 	}
-	var encoded []byte
 	if request.Kind == certificate.RequestGovernance {
 		encoded, _ = d.assembleChanges(request)
 	} else if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok && request.Approve {
@@ -35,9 +99,9 @@ func (d *Directory) findProposedChanges(request *certificate.Request) certificat
 	}
 	changes, err := parseNewChangeSet(encoded, d.Rules())
 	if err != nil || CheckChangeSetCost(changes) != nil {
-		return nil
+		return nil, nil
 	}
-	return changes
+	return changes, encoded
 }
 
 func (d *Directory) copyRegistry(selection policy.RegistrySelection) (*policy.Registry, error) {

@@ -89,7 +89,10 @@ func TestRecentApprovalNeedsNoSignatureOfAMember(t *testing.T) {
 
 	// The check by the leaf hash must not count as one of the QC once the row is gone.
 	late := h.sign("device", *require.Value(certificate.NewApprovalRequest(certificate.RequestRedeem, unsigned)))
-	require.NoError(t, h.leader.Authenticate([]*Input{late})[0])
+	require.NoError(t, h.leader.Directory().authenticateBatch([]*Input{late})[0])
+	if err := h.leader.Authenticate([]*Input{late})[0]; !errors.Is(err, ErrBadCertificate) {
+		t.Errorf("the unsigned certificate gave %v at its admission, expected ErrBadCertificate", err)
+	}
 	h.commit(approval.ExpiresAt().Sub(h.now()))
 	if err := h.leader.Directory().authenticateInput(late); !errors.Is(err, ErrBadCertificate) {
 		t.Errorf("the unsigned certificate gave %v after the expiry, expected ErrBadCertificate", err)

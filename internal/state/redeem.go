@@ -133,7 +133,7 @@ func (d *Directory) newUseRequest(principal *Principal, kind certificate.Request
 	}
 	request := policy.Request{
 		Principal: principal.Principal, Action: action, Resource: resource, Context: approved.Context,
-		Time: d.time, TimeLag: d.timeLag.duration, FleetSize: approved.Resources.Len(), Approved: approved, Environment: d,
+		Time: d.time, TimeLag: d.timeLag.duration, TimeLead: d.timeLead, FleetSize: approved.Resources.Len(), Approved: approved, Environment: d,
 	}
 	if requester, ok := d.FindPrincipal(approved.Principal); ok {
 		request.Requester = requester.Principal
@@ -217,7 +217,7 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		if denial, isDenied := e.checkUnblocked(&cited); isDenied {
 			return denial
 		}
-		if e.time < cited.request.NotBefore {
+		if cited.request.NotBefore != 0 && e.time.Add(-e.timeLead) < cited.request.NotBefore {
 			return denyBecauseOf(certificate.ReasonForbidden, cited.index)
 		}
 	} else if earlier, ok := e.uses.get(cited.useKey, e.time); ok {

@@ -205,6 +205,7 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 		if r.snapshotPeriod < minSnapshotPeriod || r.snapshotPeriod > maxSnapshotPeriod {
 			return fmt.Errorf("snapshot period %s must be %s to %s", r.snapshotPeriod, minSnapshotPeriod, maxSnapshotPeriod)
 		}
+	case certificate.ChangeOverrideInherited, certificate.ChangeIgnoreProblems:
 	case certificate.ChangeSetRetention, certificate.ChangePlaceHold, certificate.ChangeReleaseHold:
 		return r.applyRetentionChange(change)
 	case certificate.ChangeSetHelpdeskThreshold, certificate.ChangeSetEnrollmentDelay:

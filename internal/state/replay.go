@@ -28,6 +28,7 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	}
 	m.window.expire(block.Time)
 	e := newExecutor(committed, blockContext, nil)
+	e.trustsDigests = m.trustsDigests
 	if err := e.replayInheritedPart(block.Entries); err != nil {
 		return err
 	}

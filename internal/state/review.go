@@ -207,7 +207,7 @@ func (d *Directory) newReviewRequest(reviewer *Principal, pending *Pending) poli
 	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
 	return policy.Request{
 		Principal: reviewer.Principal, Action: policy.ActionReview, Resource: pending.Request.Resource, Context: pending.Request.Context,
-		Time: d.time, TimeLag: d.timeLag.duration, FleetSize: pending.Request.Resources.Len(), Approved: pending.Request, Requester: requester.Principal, Environment: d,
+		Time: d.time, TimeLag: d.timeLag.duration, TimeLead: d.timeLead, FleetSize: pending.Request.Resources.Len(), Approved: pending.Request, Requester: requester.Principal, Environment: d,
 		Key: reviewer.describeReviewKey(pending),
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -18,17 +19,29 @@ const (
 	baseCharge = 16
 	// floodCount principals with a backlog get little more than that, so they fill only a small block, which delays the others little.
 	floodCount = 10
+	// maxTimedCharge bounds what MinPrincipalRate gives each of them in one block, so that ten cannot fill it.
+	maxTimedCharge = 4 * baseCharge
 	// The sources of a block share sharedRunCount runs equally, and each has at least minSourceRunCount.
 	sharedRunCount    = 3 * MaxBlockCost
 	minSourceRunCount = MaxBlockCost / 4
 )
 
+// MinPrincipalRate is the units a second that a principal gets beside floods, even if Byzantine
+// members make the blocks slow. The busiest principal of an incident has about 340.
+const MinPrincipalRate = 375
+
+// getTimedCharge returns the charge of MinPrincipalRate for the time between a block and its parent, rounded up.
+func getTimedCharge(parentTime, blockTime certificate.Timestamp) int {
+	return int(min(math.Ceil(blockTime.Time().Sub(parentTime.Time()).Seconds()*MinPrincipalRate), maxTimedCharge))
+}
+
 // getExcessLimit returns what backlogCount principals, whose part of baseTotal is backlogBase, may add to a block. In all they
 // get baseCharge each and half of what the others have, and at least what ten floods do. In a large block that half rises towards
-// the whole, since the busiest principals and the costly requests are nearly half of an honest load.
-func getExcessLimit(baseTotal, backlogCount, backlogBase int) int {
+// the whole, since the busiest principals and the costly requests are nearly half of an honest load. They also get at least timedCharge each.
+func getExcessLimit(baseTotal, backlogCount, backlogBase, timedCharge int) int {
 	otherTotal := baseTotal - backlogBase
-	return max(backlogCount*baseCharge+max(otherTotal/2, otherTotal-floodCount*baseCharge/2, baseCharge), (floodCount+1)*baseCharge) - backlogBase
+	limit := backlogCount*baseCharge + max(otherTotal/2, otherTotal-floodCount*baseCharge/2, baseCharge)
+	return max(limit, (floodCount+1)*baseCharge, backlogCount*timedCharge) - backlogBase
 }
 
 // Source is the candidates for which one member answers. A forgery drops the rest of them from the block.
@@ -58,9 +71,10 @@ type Selection struct {
 	turns []*principalQueue
 	// isTruncated reports candidates beyond the limits.
 	isTruncated, isFull bool
+	timedCharge         int
 }
 
-// IsFull reports that the principals have more within baseCharge than the block can take.
+// IsFull reports that the candidates fill the block. What floods get only for the time since the parent does not count.
 func (s *Selection) IsFull() bool { return s.isFull }
 
 // SelectionWork counts the steps of one Select: the runs of its sources, and its checks of a candidate.
@@ -90,8 +104,10 @@ func (h *cursorHeap) Pop() any {
 	return nil
 }
 
+// Less prefers the copy of a request with the shortest proof, since any origin can pad one, and the principal is charged for it.
 func (h cursorHeap) Less(i, j int) bool {
-	return cmp.Or(compareInputs(h[i].getInput(), h[j].getInput()), h[i].ordinal-h[j].ordinal) < 0
+	a, b := h[i].getInput(), h[j].getInput()
+	return cmp.Or(compareInputs(a, b), len(a.proof)-len(b.proof), h[i].ordinal-h[j].ordinal) < 0
 }
 
 // restore follows a move of the first cursor.
@@ -173,9 +189,11 @@ func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
 	if parent != nil {
 		s.base = parent.directory
 	}
+	s.timedCharge = getTimedCharge(s.base.time, draft.Block.Time)
 	queues := s.collectQueues()
 	s.takeTurns(&queues, 1, s.addToBlock)
-	s.isTruncated, s.isFull = len(queues) > 0, s.baseTotal+s.excessTotal >= MaxBlockCost
+	s.isTruncated = len(queues) > 0
+	s.isFull = s.baseTotal+min(s.excessTotal, s.getExcessLimit(len(queues), 0)) >= MaxBlockCost
 	for source, isLimited := range s.isLimited {
 		s.isTruncated = s.isTruncated || isLimited && !s.isDropped[source]
 	}
@@ -295,7 +313,7 @@ func (c *Candidates) dropEmptyRuns() {
 
 // takeTurns passes one head after another to take, until the charges reach those of blockCount blocks. take reports whether it used the turn.
 func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*principalQueue) bool) {
-	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*s.getExcessLimit(len(*queues)) {
+	for len(*queues) > 0 && s.baseTotal < blockCount*MaxBlockCost && s.excessTotal < blockCount*s.getExcessLimit(len(*queues), s.timedCharge) {
 		queue := (*queues)[0]
 		position := &queue.cursors[0]
 		if !s.isDropped[position.source] && !s.isSelected[queue.head.key] && take(queue) {
@@ -313,8 +331,8 @@ func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*princ
 }
 
 // getExcessLimit takes the number of queues that have a candidate left. They have all had baseCharge once the excess begins.
-func (s *selector) getExcessLimit(queueCount int) int {
-	return getExcessLimit(s.baseTotal, queueCount, queueCount*baseCharge)
+func (s *selector) getExcessLimit(queueCount, timedCharge int) int {
+	return getExcessLimit(s.baseTotal, queueCount, queueCount*baseCharge, timedCharge)
 }
 
 // chargeHead leaves a principal's first input out of the excess, so that large ones cannot end the first round.
@@ -441,6 +459,10 @@ func (s *selector) checkCandidate(input *Input) (isOrderable, isOrdered, isObsol
 	}
 	// No signature covers a proof, so any member can make a stale copy, which must not take the turn of the genuine one.
 	if s.base.isStale(input) {
+		return false, false, false
+	}
+	// A refused request stays new, so an origin could list it for every block until it expires.
+	if s.base.checkActivations(input) != nil || s.base.checkApprovalIsProven(input) != nil {
 		return false, false, false
 	}
 	isDeferred := request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions

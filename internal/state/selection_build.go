@@ -54,7 +54,7 @@ func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
 		b.orderLargeInput(queues, selection.draft.Height)
 	}
 	b.orderBaseCharges(selection.turns)
-	hasBacklog := b.orderExcess(queues)
+	hasBacklog := b.orderExcess(queues, selection.timedCharge)
 	m.reportExecution(b.executed)
 	e.addRecheckedDecisions()
 	layer, isFull := e.finishBlock(), b.isBlockFull || b.baseTotal+b.excessTotal >= MaxBlockCost
@@ -142,7 +142,7 @@ func (b *selectionBuilder) rankNext(queue *principalQueue) bool {
 
 // orderExcess always continues with the principal whose charge is lowest halfway through its next input. So neither a costly
 // first input nor a busy principal's further ones keep the other out. It reports whether an input remains.
-func (b *selectionBuilder) orderExcess(queues queueHeap) (hasBacklog bool) {
+func (b *selectionBuilder) orderExcess(queues queueHeap, timedCharge int) (hasBacklog bool) {
 	if b.isBlockFull {
 		return true
 	}
@@ -155,7 +155,7 @@ func (b *selectionBuilder) orderExcess(queues queueHeap) (hasBacklog bool) {
 	}
 	heap.Init(&remaining)
 	// Any one action fits, unless the block has an excess already.
-	room, isFirst := getExcessLimit(b.baseTotal, len(remaining), backlogBase), b.excessTotal == 0
+	room, isFirst := getExcessLimit(b.baseTotal, len(remaining), backlogBase, timedCharge), b.excessTotal == 0
 	room -= b.excessTotal
 	for len(remaining) > 0 {
 		queue := remaining[0]

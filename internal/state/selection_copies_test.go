@@ -40,3 +40,26 @@ func TestStaleCopiesUseNoTurnOfTheirPrincipal(t *testing.T) {
 		t.Errorf("Holds = %t after %d verified inputs, expected true after 1", built.Layer.Holds(use.Key()), verifiedCount)
 	}
 }
+
+func TestBlockTakesTheCopyWithTheShortestProof(t *testing.T) {
+	h := newHarness(t)
+	approval := h.submit("ann", openGate, permitted)
+	use := h.signCitation(approval)
+	built, keys := h.commitDraft(h.makeDraft(parseSource(h.attachProof(use, approval)), parseSource(use)))
+	require.Equal(t, "the use is ordered", keys[use.Key()], true)
+	require.Equal(t, "the block's cost", built.Layer.Cost(), 1)
+}
+
+func TestRequestsFromBeforeAnActivationUseNoTurnOfTheirPrincipal(t *testing.T) {
+	h := newHarness(t)
+	proposal := h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeAddKeys, "bob", "bob-2")), reviewRequired)
+	var refused []*Input
+	for range MaxBlockCost / 2 {
+		refused = append(refused, h.signWith(deriveSigner("bob-2"), "bob", openGate))
+	}
+	h.commit(2*ActivationTolerance, h.sign("admin-1", newReview(proposal, true)))
+	h.requireRefusal(refused[0], ErrIDBeforeActivation)
+	request := h.signWith(deriveSigner("bob-2"), "bob", openGate)
+	_, keys := h.commitDraft(h.makeDraft(parseSource(refused...), parseSource(request)))
+	require.Equal(t, "the new request is ordered", keys[request.Key()], true)
+}

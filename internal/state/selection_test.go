@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -332,5 +333,18 @@ func TestStaleCitationDropsNoOtherInputOfItsSource(t *testing.T) {
 	others := []*Input{h.sign("ann", openGate), h.sign("ann", openGate)}
 	if _, keys := h.commitDraft(h.makeDraft(parseSource(append(others, stale)...))); len(keys) != len(others) || keys[stale.Key()] {
 		t.Errorf("the block has %d inputs, expected the %d beside the stale citation", len(keys), len(others))
+	}
+}
+
+func TestBusyPrincipalGetsItsRateBesideFloodsInSlowBlocks(t *testing.T) {
+	for interval, expectedCount := range map[time.Duration]int{120 * time.Millisecond: MinPrincipalRate * 120 / 1000, time.Second: maxTimedCharge} {
+		h := newSelectionHarness(t, floodCount+1)
+		floods, busy := h.signFloods(100), h.signActions(getUserName(floodCount), 100, 0)
+		draft := h.makeDraft(parseSource(floods...), parseSource(busy...))
+		draft.Block.Time = h.chain.Tip.Time.Add(interval)
+		built, keys := h.commitDraft(draft)
+		orderedCount := len(slices.DeleteFunc(busy, func(input *Input) bool { return !keys[input.Key()] }))
+		require.Equal(t, fmt.Sprint("its requests in a block after ", interval), orderedCount, expectedCount)
+		require.Equal(t, "IsFull", built.IsFull, false)
 	}
 }

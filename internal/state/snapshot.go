@@ -87,9 +87,14 @@ func Restore(council *certificate.Council, encoded []byte, options Options) (*Ma
 		return nil, fmt.Errorf("the snapshot is of council %s, expected %s", directory.councilID, council.ID())
 	}
 	directory.takeSnapshot()
-	directory.startDigest()
+	if !options.TrustsDigests {
+		directory.startDigest()
+	}
 	return newMachine(directory, directory.getWindowStart(), options), nil
 }
+
+// VerifyDigests ends Options.TrustsDigests for the blocks that follow.
+func (m *Machine) VerifyDigests() { m.trustsDigests = false }
 
 // WindowStart returns the index from which a restored Machine needs the log.
 func (m *Machine) WindowStart() uint64 { return m.Directory().getWindowStart() }
@@ -148,7 +153,11 @@ func (e *executor) applySnapshotDigest(logged certificate.SnapshotDigest) error 
 	if snapshot == nil {
 		return errors.New("no snapshot is waiting for its digest")
 	}
-	if computed := (certificate.SnapshotDigest{LogSize: snapshot.LogSize, Digest: snapshot.Digest()}); logged != computed {
+	computed := certificate.SnapshotDigest{LogSize: snapshot.LogSize, Digest: logged.Digest}
+	if !e.trustsDigests {
+		computed.Digest = snapshot.Digest()
+	}
+	if logged != computed {
 		return fmt.Errorf("the state at log size %d has the digest %s, but the log has %s for size %d", computed.LogSize, computed.Digest, logged.Digest, logged.LogSize)
 	}
 	e.schedule.uncertified, e.layer.certified = nil, &certifiedSnapshot{snapshot, e.logSize}

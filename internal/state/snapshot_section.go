@@ -42,6 +42,7 @@ var snapshotSections = []snapshotSection{
 	discontinuityReportSection,
 	timeLagSection,
 	timeLagReportSection,
+	timeLeadSection,
 	newUnacknowledgedSection("unacknowledged_large", largeUses),
 	newUnacknowledgedSection("unacknowledged_small", smallUses),
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -131,4 +132,29 @@ func FuzzRestore(f *testing.F) {
 			t.Fatal("a restored state does not survive another round trip")
 		}
 	})
+}
+
+func TestWrongDigestIsTrustedOnlyUntilVerifyDigests(t *testing.T) {
+	h := newHarness(t)
+	for range 2 {
+		h.submit("ann", openGate, permitted)
+		h.commit(snapshotPeriod)
+		h.commit(snapshotPeriod / 2)
+	}
+	machine := require.Value(New(h.chain.Council, h.genesisEntries, Options{TrustsDigests: true}))
+	var isRefused []bool
+	for _, block := range h.blocks {
+		if len(block.Entries) != 1 || require.Value(certificate.PeekEntry(block.Entries[0])).Kind != certificate.EntrySnapshot {
+			require.NoError(t, machine.ApplyBlock(block))
+			continue
+		}
+		entry, altered := require.Value(certificate.ParseEntry(block.Entries[0])), *block
+		entry.Snapshot.Digest[0]++
+		altered.Entries = [][]byte{entry.Encode()}
+		isRefused = append(isRefused, machine.ApplyBlock(&altered) != nil)
+		machine.VerifyDigests()
+	}
+	if !slices.Equal(isRefused, []bool{false, true}) {
+		t.Errorf("the wrong digests were refused: %v, expected only the second", isRefused)
+	}
 }

@@ -15,6 +15,8 @@ import (
 // The log's time does not follow a step of all wall clocks, which is either a bad time source or a suspension of all
 // hosts. From Rules5 each member logs how far its wall clock is ahead in a certificate.KindTimeLag. The lag that f + 1
 // members reach gives a second candidate for the true time, and a request is approved only if both candidates allow it.
+// Nor can the log's time follow clocks that are set back. A member then logs a negative lag, and the lead of the log
+// that f + 1 members reach gives an earlier candidate in the same way.
 
 const (
 	// minTimeLag is the smallest lag that a member reports. Correct clocks can be that far ahead of a block.
@@ -40,7 +42,10 @@ func (l *timeLag) write(builder *cryptobyte.Builder) {
 }
 
 func (l *timeLag) read(input *cryptobyte.String) bool {
-	return codec.ReadInt64(input, &l.duration) && codec.ReadInt64(input, &l.loggedAt)
+	var duration uint64
+	ok := input.ReadUint64(&duration) && codec.ReadInt64(input, &l.loggedAt)
+	l.duration = time.Duration(duration) // negative in the report of a lead
+	return ok
 }
 
 // timeLagSection has the body nanoseconds: u64 ‖ logged_at: time.
@@ -51,12 +56,23 @@ var timeLagSection = snapshotSection{
 	read:      func(d *Directory, input *cryptobyte.String) bool { return d.timeLag.read(input) },
 }
 
-// timeLagReportSection has values of the same form.
+// timeLeadSection has the body nanoseconds: u64.
+var timeLeadSection = snapshotSection{
+	name:      "time_lead",
+	countRows: func(d *Directory) int { return int(min(d.timeLead, 1)) },
+	write:     func(d *Directory, builder *cryptobyte.Builder) { builder.AddUint64(uint64(d.timeLead)) },
+	read:      func(d *Directory, input *cryptobyte.String) bool { return codec.ReadInt64(input, &d.timeLead) },
+}
+
+// timeLagReportSection has values of the same form as timeLagSection, with signed nanoseconds.
 var timeLagReportSection = newTableSection("time_lag_reports", func(d *Directory) *table[timeLag] { return &d.timeLagReports },
 	(*timeLag).write, (*timeLag).read)
 
 // GetTimeLag returns how far the wall clocks of f + 1 members are ahead of the log's time, or 0.
 func (d *Directory) GetTimeLag() time.Duration { return d.timeLag.duration }
+
+// GetTimeLead returns how far the log's time is ahead of the wall clocks of f + 1 members, or 0.
+func (d *Directory) GetTimeLead() time.Duration { return d.timeLead }
 
 // FindTimeLagStart returns the time from which decisions have allowed for a lag of duration, if they do now.
 func (d *Directory) FindTimeLagStart(duration time.Duration) (start certificate.Timestamp, ok bool) {
@@ -69,46 +85,51 @@ func (d *Directory) findTimeLagReport(id certificate.MemberID) timeLag {
 	return row.value
 }
 
-// computeTimeLag returns the highest lag that f + 1 current members reach. One of them
+// computeTimeLag returns the highest lag, and the highest lead, that f + 1 current members reach. One of them
 // is honest, and the f + 1 honest members who have voted for a block are enough.
-func (d *Directory) computeTimeLag() time.Duration {
+func (d *Directory) computeTimeLag() (lag, lead time.Duration) {
 	var durations []time.Duration
 	for _, member := range d.Membership().Members() {
 		durations = append(durations, d.findTimeLagReport(member.ID).duration)
 	}
 	slices.Sort(durations)
-	return durations[len(durations)-1-d.Membership().FaultLimit()]
+	faultLimit := d.Membership().FaultLimit()
+	return max(0, durations[len(durations)-1-faultLimit]), max(0, -durations[faultLimit])
 }
 
 // FindDueTimeLag returns the statement by which the member id reports that its wall clock is duration ahead of its council
 // time. It is due if the member's last statement differs, or if a membership change has outdated the lag in force.
 func (d *Directory) FindDueTimeLag(id certificate.MemberID, duration time.Duration) (_ certificate.Statement, isDue bool) {
-	if duration <= minTimeLag {
+	if duration.Abs() <= minTimeLag {
 		duration = 0
 	}
-	duration = min(duration, maxTimeLag).Round(time.Second)
-	statement, mayLog := d.newTimeLagStatement(id, uint64(duration/time.Second))
-	isOutdated := (d.findTimeLagReport(id).duration-duration).Abs() > timeLagTolerance || d.computeTimeLag() != d.timeLag.duration
+	duration = min(max(duration, -maxTimeLag), maxTimeLag).Round(time.Second)
+	statement, mayLog := d.newTimeLagStatement(id, int64(duration/time.Second))
+	lag, lead := d.computeTimeLag()
+	isOutdated := (d.findTimeLagReport(id).duration-duration).Abs() > timeLagTolerance || lag != d.timeLag.duration || lead != d.timeLead
 	return statement, mayLog && isOutdated
 }
 
 // newTimeLagStatement names the time of the member's previous statement, so that none can be logged twice.
-func (d *Directory) newTimeLagStatement(id certificate.MemberID, seconds uint64) (_ certificate.Statement, mayLog bool) {
+func (d *Directory) newTimeLagStatement(id certificate.MemberID, seconds int64) (_ certificate.Statement, mayLog bool) {
 	last := d.findTimeLagReport(id)
-	mayLog = d.Rules() >= certificate.Rules5 && seconds <= uint64(maxTimeLag/time.Second) && d.time.Sub(last.loggedAt) >= minTimeLagGap
-	return certificate.Statement{Kind: certificate.KindTimeLag, View: uint64(last.loggedAt), Height: seconds, Hash: d.Membership().Hash()}, mayLog
+	const maxSeconds = int64(maxTimeLag / time.Second)
+	mayLog = d.Rules() >= certificate.Rules5 && seconds >= -maxSeconds && seconds <= maxSeconds && d.time.Sub(last.loggedAt) >= minTimeLagGap
+	return certificate.Statement{Kind: certificate.KindTimeLag, View: uint64(last.loggedAt), Height: uint64(seconds), Hash: d.Membership().Hash()}, mayLog
 }
 
 func (d *Directory) checkTimeLag(statement *certificate.SignedStatement) error {
-	if expected, mayLog := d.newTimeLagStatement(statement.Signer, statement.Height); !mayLog || statement.Statement != expected {
-		return fmt.Errorf("%w: member %d cannot report a time lag of %d s", ErrObsolete, statement.Signer, statement.Height)
+	if expected, mayLog := d.newTimeLagStatement(statement.Signer, int64(statement.Height)); !mayLog || statement.Statement != expected {
+		return fmt.Errorf("%w: member %d cannot report a time lag of %d s", ErrObsolete, statement.Signer, int64(statement.Height))
 	}
 	return nil
 }
 
 func (e *executor) applyTimeLag(statement *certificate.SignedStatement) {
 	e.timeLagReports.put(string([]byte{byte(statement.Signer)}), timeLag{time.Duration(statement.Height) * time.Second, e.time}, math.MaxInt64)
-	switch duration := e.computeTimeLag(); {
+	duration, lead := e.computeTimeLag()
+	e.timeLead = lead
+	switch {
 	case duration == 0:
 		e.timeLag = timeLag{}
 	case duration > e.timeLag.duration+timeLagTolerance:

@@ -35,6 +35,37 @@ func TestTimeLagOfOverFMembersEndsATimeWindow(t *testing.T) {
 	h.submit("ann", start, permitted)
 }
 
+func TestTimeLeadOfOverFMembersDelaysEveryStart(t *testing.T) {
+	h := newHarness(t)
+	start := h.now().Add(time.Minute)
+	grant := certificate.RoleGrant{Role: "engineer", Period: certificate.Period{StartsAt: start}}
+	h.applyChanges(setPeriod("bob", grant.Period), setKeyPeriod("cy", "cy", grant.Period),
+		certificate.Change{Kind: certificate.ChangeSetGrants, Name: "boss", Grants: []certificate.RoleGrant{grant}},
+		setPolicy(periodPolicy+`permit (principal, action == Action::"pump.start", resource)
+			when { Request::"current".time >= datetime("`+start.Time().UTC().Format("2006-01-02T15:04:05.000Z")+`") };`))
+	delayed := h.submit("ann", newDelayedAction("open", start), permitted)
+	h.commit(time.Minute, h.newTimeLag(0, -24*time.Hour))
+	h.submit("bob", newAction("open", gate), permitted) // f statements change nothing
+
+	h.commit(blockInterval, h.newTimeLag(1, -10*time.Minute))
+	h.restoreCurrent()
+	require.Equal(t, "time lag", h.leader.Directory().GetTimeLag(), 0)
+	require.Equal(t, "time lead", h.leader.Directory().GetTimeLead(), 10*time.Minute)
+	h.submit("bob", newAction("open", gate), certificate.ReasonPrincipalInactive)
+	h.submit("boss", newAction("open", gate), certificate.ReasonNoPermit)
+	h.submit("ann", newAction("pump.start", gate), certificate.ReasonPolicyError)
+	h.submit("device", h.newUse(certificate.RequestRedeem, delayed), certificate.ReasonForbidden)
+	cy, _ := h.leader.Directory().FindPrincipal("cy")
+	require.Equal(t, "the status of the key", cy.Keys[0].Status, StatusNotStarted)
+
+	h.commit(10 * time.Minute)
+	for _, name := range []string{"bob", "boss", "cy"} {
+		h.submit(name, newAction("open", gate), permitted)
+	}
+	h.submit("ann", newAction("pump.start", gate), permitted)
+	h.submit("device", h.newUse(certificate.RequestRedeem, delayed), permitted)
+}
+
 func TestTimeLagStatementIsLoggedOnceAndAtALimitedRate(t *testing.T) {
 	h := newHarness(t)
 	first := h.newTimeLag(0, time.Hour)

@@ -125,10 +125,14 @@ func checkInterpreter(line string, depth int) error {
 	return nil
 }
 
-// resolveEnvCommand returns command, or if $PATH is unset, the file that the env at envPath finds for it.
+// resolveEnvCommand returns command, or if $PATH is unset or empty, the file that the env at envPath finds for it.
 func resolveEnvCommand(envPath, command string) (string, error) {
-	if _, hasPath := os.LookupEnv("PATH"); hasPath || strings.Contains(command, "/") {
+	path, hasPath := os.LookupEnv("PATH")
+	if strings.Contains(command, "/") || path != "" {
 		return command, nil
+	}
+	if hasPath { // an empty one is the working directory
+		return "./" + command, nil
 	}
 	searchPath := getDefaultSearchPath(envPath)
 	for _, directory := range filepath.SplitList(searchPath) {

@@ -76,3 +76,13 @@ func TestMissingCommandOfEnvIsRefusedWithoutPath(t *testing.T) {
 		t.Errorf("checkInterpreter returned %v, expected an error that names PATH", err)
 	}
 }
+
+func TestEnvSearchesTheWorkingDirectoryWithAnEmptyPath(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("PATH", "")
+	require.NoError(t, os.WriteFile("interpreter", []byte("#!/bin/sh\n"), 0o700))
+	require.NoError(t, checkInterpreter("/usr/bin/env interpreter", 0))
+	if checkInterpreter("/usr/bin/env missing-interpreter", 0) == nil {
+		t.Error("checkInterpreter accepted a missing command")
+	}
+}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // To a member, a suspension of its host is a step of the wall clock.
@@ -31,6 +33,30 @@ func TestTimeWindowEndsWithAStepOfAllClocks(t *testing.T) {
 	waitForReason(certificate.ReasonPolicyError)
 	step.Store(0)
 	waitForReason(certificate.ReasonPermitted)
+	counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, "audit", "replay", "--full", "--timeout", "1m",
+		"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0"))
+}
+
+func TestPeriodDoesNotStartEarlyInALogThatIsAhead(t *testing.T) {
+	t.Parallel()
+	c, stopMembers := startWithFastClocks(t)
+	proposer, proposerKey := c.Connect("admin-0")
+	reviewer, reviewerKey := c.Connect("admin-1")
+	period := certificate.Period{StartsAt: certificate.TimestampOf(time.Now().Add(30 * time.Minute))}
+	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPeriod, Name: "eng-0000", Period: period}}
+	proposal := require.Value(proposer.Submit(counciltest.NewContext(t), proposerKey, *require.Value(certificate.NewGovernanceRequests(changes, ""))[0]))
+	require.Value(reviewer.Review(counciltest.NewContext(t), reviewerKey, proposal.Entry.Request, true, ""))
+	require.Equal(t, "the reason while the clocks are fast", c.requestApproval().Entry.Decision.Reason, certificate.ReasonPermitted)
+
+	for _, stop := range stopMembers {
+		stop()
+	}
+	c.runWithClockOffset([]certificate.MemberID{0, 1, 2}, 0)
+	engineer, signer := c.Connect("eng-0000")
+	c.WaitUntil("the principal is inactive", func() bool {
+		result := require.Value(engineer.Submit(counciltest.NewContext(t), signer, apitest.NewOpening(20)))
+		return result.Entry.Decision.Reason == certificate.ReasonPrincipalInactive
+	})
 	counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, "audit", "replay", "--full", "--timeout", "1m",
 		"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0"))
 }

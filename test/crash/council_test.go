@@ -20,6 +20,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -39,7 +40,7 @@ const (
 var (
 	allIDs = []certificate.MemberID{0, 1, 2, 3}
 	// With these sizes a few requests close frames, seal segments and switch the WAL's files.
-	ledgerOptions = ledger.Options{Store: logstore.Options{Layout: logstore.Layout{FrameBits: 2, SegmentBits: 4}}}
+	ledgerOptions = ledger.Options{Store: logstore.Options{Layout: segment.Layout{FrameBits: 2, SegmentBits: 4}}}
 	walOptions    = wal.Options{FileSize: 16 << 10}
 )
 

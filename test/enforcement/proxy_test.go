@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/enforce"
 	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -68,6 +69,29 @@ func TestProxyCommandPassesOnlyTheApprovedRequest(t *testing.T) {
 	if count := p.passedCount.Load(); count != 1 {
 		t.Errorf("the upstream server got %d requests, expected 1", count)
 	}
+}
+
+func TestProxyReportsAWaitingResultAfterItsCrash(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	ids := c.ListRunning()
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		c.Stop()
+		writer.WriteHeader(http.StatusInternalServerError)
+	}))
+	defer upstream.Close()
+	flags := []string{"--listen", "127.0.0.1:0", "--upstream", upstream.URL, "--routes", "../../examples/routes.json", "--timeout", "1m"}
+	p, approval := &proxy{}, c.approveOpening()
+	kill := startProcess(t, c.newCommand("device-0", "proxy", flags...), p)
+	p.checkStatus(t, http.StatusInternalServerError, approval, openingPath)
+	kill()
+
+	c.Restart(ids...)
+	startProcess(t, c.newCommand("device-0", "proxy", flags...), p)
+	engineer, signer := c.Connect("eng-0000")
+	approved := require.Value(engineer.Get(counciltest.NewContext(t), signer, "eng-0000", require.Value(certificate.ParseEntry(approval.Entry)).Request.ID))
+	c.WaitUntil("the failure is logged", func() bool {
+		return require.Value(engineer.GetHistory(counciltest.NewContext(t), signer, approved)).Result.Result == client.ResultFailed
+	})
 }
 
 func TestIdleProxyKeepsItsPinWithinShortMaxAge(t *testing.T) {

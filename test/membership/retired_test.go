@@ -1,8 +1,11 @@
 package membership
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,6 +58,15 @@ func TestWipedMemberDoesNotRunARetiredMembership(t *testing.T) {
 	}()
 	defer func() { cancel(); require.NoError(t, <-exit) }()
 	time.Sleep(time.Second) // no peer answers the first attempts to catch up
+	operationsAddress := require.Value(memberdir.Load(directory)).Config.MetricsListen
+	c.WaitUntil("/readyz names the cause", func() bool {
+		response, err := http.DefaultClient.Do(require.Value(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+operationsAddress+"/readyz", nil)))
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return bytes.Contains(require.Value(io.ReadAll(response.Body)), []byte("its log ends under a retired membership"))
+	})
 	require.NoError(t, c.StartMembers(0, 1, 2))
 	select {
 	case epoch := <-epochs:

@@ -23,6 +23,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -88,14 +89,14 @@ type council struct {
 	t         *testing.T
 	directory string
 	pinned    *certificate.Council
-	layout    logstore.Layout
+	layout    segment.Layout
 	faults    [4]faults
 	stoppers  [4]func()
 }
 
-func startCouncil(t *testing.T) *council { return startCouncilWithLayout(t, logstore.DefaultLayout) }
+func startCouncil(t *testing.T) *council { return startCouncilWithLayout(t, segment.DefaultLayout) }
 
-func startCouncilWithLayout(t *testing.T, layout logstore.Layout) *council {
+func startCouncilWithLayout(t *testing.T, layout segment.Layout) *council {
 	counciltest.BuildBinary(t)
 	c := &council{t: t, directory: t.TempDir(), layout: layout}
 	c.pinned = require.Value(provision.Init(provision.Options{Directory: c.directory, MemberCount: len(c.faults)}))

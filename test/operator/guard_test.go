@@ -10,7 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -45,7 +45,7 @@ func (c *council) damageSegment(id certificate.MemberID) {
 
 func TestMembershipChangeKeepsCopiesOfTheLog(t *testing.T) {
 	t.Parallel()
-	c := startCouncilWithLayout(t, logstore.Layout{FrameBits: 2, SegmentBits: 4})
+	c := startCouncilWithLayout(t, segment.Layout{FrameBits: 2, SegmentBits: 4})
 	c.submitRequests(40)
 	setBackfillRefusal := func(isRefused bool) {
 		for i := range c.faults {

@@ -21,6 +21,9 @@ import (
 //go:embed policy.cedar
 var policyText string
 
+// siteCount is the number of sites of the brief's council.
+const siteCount = 5
+
 // A principal's name is one of these prefixes and a number.
 const (
 	engineerPrefix = "eng"
@@ -38,6 +41,10 @@ const (
 	newcomerPrefix = "newcomer"
 	// temporaryPrefix names the engineers that are registered with a period and a passkey.
 	temporaryPrefix = "temporary"
+	// rotaPrefix names the principals that are registered with a role grant and a FIDO key.
+	rotaPrefix = "rota"
+	// listerPrefix names the responder whose leases, freezes and uses of break-glass are listed. It can acknowledge no other's.
+	listerPrefix = "lister"
 	// joinerPrefix names the engineers that are registered without a key, which the help desk then enrolls.
 	joinerPrefix        = "joiner"
 	helpdeskPrefix      = "desk"
@@ -58,6 +65,7 @@ var principalGroups = map[string]struct {
 	surgePrefix:         {[]string{"engineer"}, 1000},
 	newcomerPrefix:      {[]string{"engineer"}, 0},
 	temporaryPrefix:     {[]string{"engineer"}, 0},
+	listerPrefix:        {[]string{"responder"}, 1},
 	joinerPrefix:        {[]string{"engineer"}, 0},
 	helpdeskPrefix:      {[]string{"helpdesk"}, 2},
 	devicePrefix:        {[]string{"device"}, 8},
@@ -102,6 +110,10 @@ func getSchedulePath(directory string) string { return filepath.Join(directory, 
 // initCouncil creates a council with the checker's principals and policy, and its schedules of faults and membership changes.
 func initCouncil(options provision.Options, plan faultPlan) error {
 	options.Policy = policyText
+	if len(options.Hosts) == options.MemberCount {
+		// The schedule depends on the sites, so a host for each member keeps the sites of a run on one machine.
+		options.Sites = provision.SpreadMembers(options.MemberCount, min(options.MemberCount, siteCount))
+	}
 	for _, signers := range getSigners() {
 		for _, signer := range signers {
 			options.Changes = append(options.Changes, newRegistration(signer))

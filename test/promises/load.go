@@ -71,6 +71,9 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	runRepeatedly(2*time.Second, r.registerNewcomer)
 	runRepeatedly(4*time.Second, r.enrollJoiner)
 	runRepeatedly(time.Second, r.employTemporaries)
+	runRepeatedly(time.Second, r.grantShift)
+	runRepeatedly(time.Second, r.presentForgedApproval)
+	runRepeatedly(2*time.Second, r.changeListedItems)
 	runRepeatedly(tacticDuration/3, func(ctx context.Context) {
 		if !r.isCalmWithin(tacticDuration) {
 			r.runTactic(ctx, rate)

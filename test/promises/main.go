@@ -51,11 +51,12 @@ func newInitCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.MemberCount, "members", provision.DefaultMemberCount, "number of members")
-	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site (default loopback)")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site, or for each member (default loopback)")
 	flags.Uint64Var(&plan.Seed, "seed", 1, "seed of the fault schedule")
 	flags.IntVar(&plan.RoundCount, "rounds", 6, "number of rounds of faults")
 	flags.IntVar(&plan.OverloadCount, "overloads", 1, "number of further rounds with an overload")
 	flags.BoolVar(&plan.HasStalls, "stalls", false, "draw stalled and slow fsyncs and pauses as the other faults")
+	flags.BoolVar(&plan.HasBatchFaults, "batch-faults", false, "let Byzantine members also withhold requests and flood with batches")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
 	flags.DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of one round")
 	return command

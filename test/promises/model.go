@@ -75,11 +75,12 @@ type model struct {
 	index       uint64
 	now         certificate.Timestamp
 	isSuspended map[string]bool
-	periods     map[string]certificate.Period
-	// timeLags has the last statement of each member, and timeLag advances every expiry.
-	timeLags map[certificate.MemberID]time.Duration
-	timeLag  time.Duration
-	pending  map[requestKey]*pendingRequest
+	// periods has those of principals, and shifts those of their grants of the role rota.
+	periods, shifts map[string]certificate.Period
+	// timeLags has the last statement of each member, timeLag advances every expiry, and timeLead delays every start.
+	timeLags          map[certificate.MemberID]time.Duration
+	timeLag, timeLead time.Duration
+	pending           map[requestKey]*pendingRequest
 	// approvals has, for each approval, the resources that are neither redeemed nor revoked.
 	approvals      map[requestKey]unusedApproval
 	quotaUses      map[string][]certificate.Timestamp
@@ -98,7 +99,8 @@ func newModel() *model {
 		followUps:   newFollowUps(),
 		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvals: map[requestKey]unusedApproval{},
 		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
-		statusChangeCounts: map[string]int{}, periods: map[string]certificate.Period{}, timeLags: map[certificate.MemberID]time.Duration{},
+		statusChangeCounts: map[string]int{}, periods: map[string]certificate.Period{}, shifts: map[string]certificate.Period{},
+		timeLags: map[certificate.MemberID]time.Duration{},
 	}
 }
 
@@ -133,7 +135,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 	switch {
 	case entry.Kind == certificate.EntryDecision:
 		result = m.decidePending(entry)
-	case m.isInactive(request.Principal), m.expiresBeforeUseWindow(request), request.Assertion != nil && !m.mayPasskeySign(request):
+	case m.isInactive(request.Principal), m.expiresBeforeUseWindow(request), request.Assertion.IsFromPasskey() && !m.mayPasskeySign(request):
 		result = denied
 	case request.BreakGlass && !hasRole(request.Principal, "responder"):
 		result = denied
@@ -207,10 +209,12 @@ func (m *model) isPermitted(request *certificate.Request, resource string) bool 
 		return len(uses) < quotaCount || m.now.Sub(uses[len(uses)-quotaCount]) >= quotaPeriod
 	case "lease.acquire":
 		return m.leases[resource].holder == request.Principal || m.leases[resource].expiry <= m.now
+	case "vault.open":
+		return m.mayOpenVault(request)
 	case "valve.open":
 		return request.BreakGlass || max(m.freezeExpiries[resource], m.freezeExpiries[path.Dir(resource)]) <= m.now
 	}
-	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end", "list.scan", "pump.flash"}, request.Action)
+	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end", "list.scan", "pump.flash", "lease.listed", "freeze.listed"}, request.Action)
 }
 
 // decideLongLease gives the flooder at least the shared rows, and at most its reserved rows too. Between these bounds
@@ -295,7 +299,7 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	approval, isPermitted := m.approvals[key], request.Principal == key.principal
 	if request.Kind == certificate.RequestRedeem {
 		isPermitted = hasRole(request.Principal, "device") && !m.isInactive(key.principal) &&
-			!slices.ContainsFunc(approval.reviewers, m.isInactive) && m.now >= approval.notBefore
+			!slices.ContainsFunc(approval.reviewers, m.isInactive) && m.now.Add(-m.timeLead) >= approval.notBefore
 	}
 	// A request without a resource uses all that are left.
 	isUsed := func(resource string) bool { return request.Resource == "" || resource == request.Resource }

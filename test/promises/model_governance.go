@@ -51,6 +51,8 @@ func (m *model) applyChange(change certificate.Change) {
 		m.membershipSequence = change.Membership.Sequence()
 	case certificate.ChangeSetPeriod:
 		m.periods[change.Name] = change.Period
+	case certificate.ChangeSetGrants:
+		m.shifts[change.Name] = change.Grants[0].Period
 	case certificate.ChangeSuspend, certificate.ChangeResume:
 		m.isSuspended[change.Name] = change.Kind == certificate.ChangeSuspend
 		m.statusChangeCounts[change.Name]++

@@ -164,6 +164,14 @@ var plantedViolations = []struct {
 	{"list with another entry", checkQuery, func(m *mutator) {
 		m.editQueries(queryPending, func(q *query) { q.Entries = map[uint64][]byte{0: m.Log[0]} })
 	}},
+	{"hidden lease", checkQuery, func(m *mutator) { m.editQueries(queryLeases, func(q *query) { q.Entries = nil }) }},
+	{"lease listed as a freeze", checkQuery, func(m *mutator) { m.editQueries(queryLeases, func(q *query) { q.Kind = queryFreezes }) }},
+	{"acknowledged use that is still listed", checkQuery, func(m *mutator) {
+		m.editQueries(queryUnacknowledged, func(q *query) { q.SentAt, q.EndedAt = q.SentAt.Add(time.Hour), q.EndedAt.Add(time.Hour) })
+	}},
+	{"approval without a verified hardware key", checkDecision, func(m *mutator) {
+		m.replaceDecision("vault.open", certificate.ReasonNoPermit, certificate.OutcomeApproved, certificate.ReasonPermitted, 60)
+	}},
 	{"altered policy text", checkQuery, func(m *mutator) { m.editQueries(queryPolicy, func(q *query) { q.Policy += " " }) }},
 	{"failed query", checkAnswered, func(m *mutator) { m.editQueries(queryPolicy, func(q *query) { q.Error = "timeout" }) }},
 }

@@ -57,3 +57,15 @@ when { context.items.contains(0) };
 @attempts("3")
 @validity("1m")
 permit (principal in Role::"engineer", action == Action::"pump.flash", resource);
+
+@lease("acquire")
+@validity("1m")
+permit (principal in Role::"responder", action == Action::"lease.listed", resource);
+
+@freeze("start")
+@validity("1m")
+permit (principal in Role::"responder", action == Action::"freeze.listed", resource);
+
+@validity("1m")
+permit (principal in Role::"rota", action == Action::"vault.open", resource)
+when { Request::"current".key_class == "hardware" && Request::"current".user_verified };

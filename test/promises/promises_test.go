@@ -53,7 +53,6 @@ func TestPromises(t *testing.T) {
 }
 
 func TestScheduleHasEveryFaultAndAtMostTenByzantineMembers(t *testing.T) {
-	const siteCount = 5
 	members := make([]certificate.Member, 31)
 	for id := range members {
 		members[id].Site = strconv.Itoa(id % siteCount)

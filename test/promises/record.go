@@ -59,21 +59,24 @@ type operation struct {
 	HeaderIndex int
 }
 
-// queryKind is a read whose answer the public client combines from f + 1 members.
+// queryKind is a read whose answer the public client combines from several members.
 type queryKind string
 
 const (
-	queryPending  queryKind = "ListPending"
-	queryEvidence queryKind = "ListEvidence"
-	queryPolicy   queryKind = "GetPolicy"
+	queryPending        queryKind = "ListPending"
+	queryEvidence       queryKind = "ListEvidence"
+	queryPolicy         queryKind = "GetPolicy"
+	queryUnacknowledged queryKind = "ListUnacknowledged"
+	queryLeases         queryKind = "ListLeases"
+	queryFreezes        queryKind = "ListFreezes"
 )
 
-// query is one such read by the auditor, with its response.
+// query is one such read, with its response.
 type query struct {
 	Kind            queryKind
 	SentAt, EndedAt certificate.Timestamp
 	Error           string
-	// Entries has a list's entries by log index.
+	// Entries has a list's entries by log index. For a lease or a freeze it has the result of describeOperation, by the index of the approval.
 	Entries map[uint64][]byte
 	Policy  string
 }

@@ -81,7 +81,7 @@ func recordRun(ctx context.Context, directory, recordPath string, startAt time.T
 		return err
 	}
 	defer r.closeClients()
-	if err := errors.Join(r.connectClients(r.council), r.hostile.connectClients(r.council)); err != nil {
+	if err := errors.Join(r.connectClients(r.council, slog.Default()), r.hostile.connectClients(r.council, nil)); err != nil {
 		return err
 	}
 	if time.Now().After(startAt) {
@@ -104,12 +104,12 @@ func recordRun(ctx context.Context, directory, recordPath string, startAt time.T
 	return errors.Join(r.writer.finishRecord(r.record), ctx.Err())
 }
 
-func (e *endpoints) connectClients(council *certificate.Council) error {
+func (e *endpoints) connectClients(council *certificate.Council, slowRequestLogger *slog.Logger) error {
 	var sites []string
 	for _, member := range council.Membership().Members() {
 		if !slices.Contains(sites, member.Site) {
 			sites = append(sites, member.Site)
-			e.clients = append(e.clients, client.New(council, client.Options{Site: member.Site}))
+			e.clients = append(e.clients, client.New(council, client.Options{Site: member.Site, SlowRequestLogger: slowRequestLogger}))
 		}
 		connection, err := connectMember(e.clients[len(e.clients)-1], member.ID)
 		if err != nil {

@@ -20,6 +20,8 @@ type faultPlan struct {
 	OverloadCount int
 	// HasStalls makes drawStall the only source of the other faults.
 	HasStalls bool
+	// HasBatchFaults adds the withholding of requests and floods of batches to the Byzantine behaviors. They are optional so that a seed keeps its schedule.
+	HasBatchFaults bool
 }
 
 // getOffset returns the time of a fraction of a round of faults, from the start of the load.
@@ -60,6 +62,9 @@ func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faul
 		leaderFaults:  newCycle(faults.Kill, faults.Pause, faults.Partition, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
 		outages:       newCycle(faults.PowerLoss, faults.Partition, faults.Pause),
 		stalls:        newCycle(faults.StalledFsync, faults.SlowFsync, faults.Pause),
+	}
+	if plan.HasBatchFaults {
+		s.byzantineFaults.items = append(s.byzantineFaults.items, faults.WithholdRequests, faults.BatchFlood)
 	}
 	byzantineIDs := s.drawByzantineIDs()
 	extraFaults := newCycle(s.drawMemberFaults, s.drawLeaderFault, s.drawOutage)

@@ -81,7 +81,7 @@ func (c *checker) mayBeOutsidePeriod(o *observation) bool {
 // isInactive reports whether the principal name is suspended, or outside its period.
 func (m *model) isInactive(name string) bool {
 	period := m.periods[name]
-	return m.isSuspended[name] || m.now < period.StartsAt || period.ExpiresAt != 0 && m.now.Add(m.timeLag) >= period.ExpiresAt
+	return m.isSuspended[name] || m.now.Add(-m.timeLead) < period.StartsAt || period.ExpiresAt != 0 && m.now.Add(m.timeLag) >= period.ExpiresAt
 }
 
 // expiresBeforeUseWindow reports whether the period of the principal of request ends by its NotBefore.
@@ -97,10 +97,10 @@ func (m *model) mayPasskeySign(request *certificate.Request) bool {
 		m.countActiveApprovers(pending, pending.passkeyApprovers) == 0
 }
 
-// applyTimeLag sets the lag to the highest one that the last statements of f + 1 members reach.
+// applyTimeLag sets the lag and the lead to the highest ones that the last statements of f + 1 members reach.
 func (m *model) applyTimeLag(statement *certificate.SignedStatement, faultLimit int) {
-	m.timeLags[statement.Signer] = time.Duration(statement.Height) * time.Second
+	m.timeLags[statement.Signer] = time.Duration(int64(statement.Height)) * time.Second
 	if lags := slices.Sorted(maps.Values(m.timeLags)); len(lags) > faultLimit {
-		m.timeLag = lags[len(lags)-1-faultLimit]
+		m.timeLag, m.timeLead = max(0, lags[len(lags)-1-faultLimit]), max(0, -lags[faultLimit])
 	}
 }

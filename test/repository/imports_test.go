@@ -47,12 +47,13 @@ const (
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
-	storagePackages   = formatPackages + "internal/ledger/logstore internal/disk "
+	storagePackages   = formatPackages + "internal/ledger/segment internal/ledger/logstore internal/disk "
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
 	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/ordering internal/relay internal/replica "
+	listenerPackages  = consensusPackages + "internal/roundrobin internal/mempool internal/admission internal/auth internal/wait internal/transport/nonblock proto/... "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/admission internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
-	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
+	auditPackages     = clientPackages + ledgerPackages + "internal/changeset internal/audit/logrecord internal/audit/mirror internal/audit/export "
 	provisionPackages = clientPackages + statePackages + signerPackages + storagePackages + "internal/provision/... internal/member/memberdir examples/policy "
 	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/enrollment internal/doctor internal/governance internal/notify internal/supervisor internal/cli/... "
 )
@@ -74,14 +75,19 @@ var layers = []layer{
 	{"internal/mempool", consensusPackages + "internal/roundrobin"},
 	{"internal/ordering", consensusPackages + "internal/roundrobin internal/mempool internal/peers internal/pacemaker"},
 	{"internal/admission", consensusPackages + "internal/roundrobin internal/mempool"},
+	{"internal/ledger/segment", formatPackages + "internal/disk"},
 	{"internal/ledger/logstore", storagePackages},
 	{"internal/ledger/archive", storagePackages + "internal/resolver"},
 	{"internal/ledger/assignment", formatPackages},
 	{"internal/ledger internal/ledger/approverproof internal/ledger/statesync", ledgerPackages},
 	{"internal/ledger/searchindex", ledgerPackages + "internal/describe"},
 	{"internal/replica", replicaPackages},
+	{"internal/api/listener", listenerPackages},
+	{"internal/api/prover internal/api/submit internal/api/query", listenerPackages + replicaPackages + "internal/api/listener internal/api/prover internal/describe"},
 	{"internal/api/...", serverPackages},
 	{"internal/member", memberPackages},
+	{"internal/audit/mirror", storagePackages + statePackages},
+	{"internal/audit/logrecord internal/audit/export", clientPackages + storagePackages + statePackages + "internal/changeset internal/audit/logrecord"},
 	{"internal/changeset internal/audit", auditPackages},
 	{"examples/policy internal/provision/...", provisionPackages},
 	{"internal/doctor internal/governance", provisionPackages + "internal/doctor internal/consensus/clock"},

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // searchReadDivisor discounts the frames that are read for an answer, since they are neither hashed nor sent.
@@ -25,7 +25,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if s.Indexer == nil {
-		s.writeStoreError(w, logstore.ErrUnavailable)
+		s.writeStoreError(w, segment.ErrUnavailable)
 		return
 	}
 	release, isAdmitted := s.admitStream(w, r)
@@ -40,8 +40,8 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) {
 		}
 		return nil
 	})
-	if errors.Is(err, logstore.ErrDamaged) { // the reader scans the segment instead of repeating the request
-		err = logstore.ErrUnavailable
+	if errors.Is(err, segment.ErrDamaged) { // the reader scans the segment instead of repeating the request
+		err = segment.ErrUnavailable
 	}
 	if err != nil {
 		s.writeStoreError(w, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -49,13 +50,13 @@ func NewHandler(config Config) http.Handler {
 	getLogSize := func() uint64 { return config.Store.Tip().Header.LogSize }
 	s := &server{config, newThrottle(getLogSize), newThrottle(getLogSize), &streamTable{counts: map[string]int{}}}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+logstore.RoutePrefix+"checkpoint", s.serveCheckpoint)
-	mux.HandleFunc("GET "+logstore.RoutePrefix+"tip", s.serveTip)
-	mux.HandleFunc("GET "+logstore.RoutePrefix+"tile/", s.serveHashTile)
-	mux.Handle("GET "+logstore.RoutePrefix+"tile/entries/", config.RequireAuditor(http.HandlerFunc(s.serveBundle)))
-	mux.Handle("GET "+logstore.RoutePrefix+"frames", config.RequireAuditor(http.HandlerFunc(s.serveFrames)))
-	mux.Handle("GET "+logstore.RoutePrefix+"snapshot", config.RequireAuditor(http.HandlerFunc(s.serveSnapshot)))
-	mux.Handle("GET "+logstore.RoutePrefix+"search", config.RequireAuditor(http.HandlerFunc(s.serveSearch)))
+	mux.HandleFunc("GET "+segment.RoutePrefix+"checkpoint", s.serveCheckpoint)
+	mux.HandleFunc("GET "+segment.RoutePrefix+"tip", s.serveTip)
+	mux.HandleFunc("GET "+segment.RoutePrefix+"tile/", s.serveHashTile)
+	mux.Handle("GET "+segment.RoutePrefix+"tile/entries/", config.RequireAuditor(http.HandlerFunc(s.serveBundle)))
+	mux.Handle("GET "+segment.RoutePrefix+"frames", config.RequireAuditor(http.HandlerFunc(s.serveFrames)))
+	mux.Handle("GET "+segment.RoutePrefix+"snapshot", config.RequireAuditor(http.HandlerFunc(s.serveSnapshot)))
+	mux.Handle("GET "+segment.RoutePrefix+"search", config.RequireAuditor(http.HandlerFunc(s.serveSearch)))
 	return mux
 }
 
@@ -81,16 +82,16 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) setLogTime(w http.ResponseWriter) {
-	text := logstore.UnknownLogTime
+	text := segment.UnknownLogTime
 	if logTime := s.GetLogTime(); !logTime.IsZero() {
 		text = logTime.UTC().Format(time.RFC3339Nano)
 	}
-	w.Header().Set(logstore.LogTimeHeader, text)
+	w.Header().Set(segment.LogTimeHeader, text)
 }
 
 func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {
-	tile, err := logstore.ParseTilePath(r.URL.Path[len(logstore.RoutePrefix):])
-	if err != nil || tile.L == logstore.BundleLevel {
+	tile, err := segment.ParseTilePath(r.URL.Path[len(segment.RoutePrefix):])
+	if err != nil || tile.L == segment.BundleLevel {
 		http.NotFound(w, r)
 		return
 	}
@@ -101,17 +102,17 @@ func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {
 	if !admitRequest(w, r, s.publicThrottle, cost) {
 		return
 	}
-	start := uint64(tile.N) * logstore.TileWidth
-	hashes, err := s.Store.NewReader(r.Context(), nil).ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
+	start := uint64(tile.N) * segment.TileWidth
+	hashes, err := s.Store.NewReader(r.Context(), nil).ReadHashes(tile.L*segment.TileHeight, start, start+uint64(tile.W))
 	if err != nil {
 		s.writeStoreError(w, err)
 		return
 	}
-	writeBody(w, binaryContentType, publicCaching, logstore.EncodeHashTile(hashes))
+	writeBody(w, binaryContentType, publicCaching, segment.EncodeHashTile(hashes))
 }
 
 func (s *server) serveBundle(w http.ResponseWriter, r *http.Request) {
-	tile, err := logstore.ParseTilePath(r.URL.Path[len(logstore.RoutePrefix):])
+	tile, err := segment.ParseTilePath(r.URL.Path[len(segment.RoutePrefix):])
 	if err != nil {
 		http.NotFound(w, r)
 		return
@@ -119,13 +120,13 @@ func (s *server) serveBundle(w http.ResponseWriter, r *http.Request) {
 	if !admitRequest(w, r, s.auditorThrottle, decodedTileCost) {
 		return
 	}
-	start := uint64(tile.N) * logstore.TileWidth
+	start := uint64(tile.N) * segment.TileWidth
 	entries, err := s.Store.NewReader(r.Context(), nil).ReadEntries(start, start+uint64(tile.W))
 	if err != nil {
 		s.writeStoreError(w, err)
 		return
 	}
-	bundle := logstore.EncodeBundle(entries)
+	bundle := segment.EncodeBundle(entries)
 	s.auditorThrottle.charge(len(bundle) - decodedTileCost)
 	writeBody(w, binaryContentType, privateCaching, bundle)
 }
@@ -188,7 +189,7 @@ func admitRequest(w http.ResponseWriter, r *http.Request, limit *throttle, cost 
 
 func (s *server) setLogStart(w http.ResponseWriter) {
 	if start := s.Store.GetStart(); start.BlockCount > 0 {
-		w.Header().Set(logstore.LogStartHeader, strconv.FormatUint(start.BlockCount, 10))
+		w.Header().Set(segment.LogStartHeader, strconv.FormatUint(start.BlockCount, 10))
 	}
 }
 
@@ -197,7 +198,7 @@ func (s *server) writeStoreError(w http.ResponseWriter, err error) {
 	case errors.Is(err, logstore.ErrDeleted):
 		s.setLogStart(w)
 		http.Error(w, "that part of the log has been deleted after its retention", http.StatusNotFound)
-	case errors.Is(err, logstore.ErrOutOfRange), errors.Is(err, logstore.ErrUnavailable) && !errors.Is(err, logstore.ErrArchiveFailed):
+	case errors.Is(err, logstore.ErrOutOfRange), errors.Is(err, segment.ErrUnavailable) && !errors.Is(err, logstore.ErrArchiveFailed):
 		http.Error(w, "this member does not hold that part of the log", http.StatusNotFound)
 	default: // The store has logged the cause, which may name local paths.
 		writeRetryLater(w, http.StatusServiceUnavailable, "this member cannot read that part of its log")

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // snapshotPartSize is the part of a snapshot that is sent between two waits for the throttle.
@@ -31,7 +31,7 @@ func (s *server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 		candidates = before[max(len(before), 1)-1:]
 	}
 	if len(candidates) == 0 {
-		s.writeStoreError(w, logstore.ErrUnavailable)
+		s.writeStoreError(w, segment.ErrUnavailable)
 		return
 	}
 	file, err := s.Store.OpenSnapshot(candidates[0])

@@ -23,11 +23,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/byzantine"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/lab/tracing"
 	"github.com/bulwark-council/bulwark/internal/lab/volatile"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -74,6 +76,7 @@ type report struct {
 type agent struct {
 	*byzantine.Behavior
 	directory string
+	recorder  *tracing.Recorder
 
 	mutex          sync.Mutex
 	network        member.Network
@@ -97,10 +100,11 @@ func RunAgent(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	a := &agent{Behavior: behavior, directory: first.Directory, peerWatermarks: map[certificate.MemberID]watermark{}}
+	recorder := &tracing.Recorder{Self: directory.Config.ID}
+	a := &agent{Behavior: behavior, directory: first.Directory, recorder: recorder, peerWatermarks: map[certificate.MemberID]watermark{}}
 	options := member.Options{
 		Directory: first.Directory, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
-		Interceptor: a, WallClock: a.ReadWallClock, WrapAPI: a.WrapAPI, WrapStream: a.WrapStream,
+		Interceptor: a, Observer: recorder, WallClock: a.ReadWallClock, WrapAPI: a.WrapAPI, WrapStream: a.WrapStream,
 	}
 	if err := joinNetwork(&options, first.NetworkPath, directory); err != nil {
 		return err
@@ -169,11 +173,23 @@ func (a *agent) applyCommand(next command) (err error) {
 	defer a.mutex.Unlock()
 	switch {
 	case next.IsProfiling && a.stopProfile == nil:
-		a.stopProfile, err = StartProfile(a.directory)
+		a.stopProfile, err = a.startProfileAndTrace()
 	case !next.IsProfiling && a.stopProfile != nil:
 		err, a.stopProfile = a.stopProfile(), nil
 	}
 	return err
+}
+
+func (a *agent) startProfileAndTrace() (stop func() error, err error) {
+	stopProfile, err := StartProfile(a.directory)
+	if err != nil {
+		return nil, err
+	}
+	stopTrace, err := a.recorder.Start(a.directory)
+	if err != nil {
+		return nil, errors.Join(err, stopProfile())
+	}
+	return func() error { return errors.Join(stopProfile(), stopTrace()) }, nil
 }
 
 func (a *agent) Attach(network member.Network) {
@@ -183,7 +199,18 @@ func (a *agent) Attach(network member.Network) {
 	a.network = network
 }
 
+func (a *agent) FilterOutgoing(to certificate.MemberID, message wire.Message) bool {
+	a.recorder.ObserveMessage(a.recorder.Self, message)
+	return a.Behavior.FilterOutgoing(to, message)
+}
+
+func (a *agent) FilterSubmitted(input *state.Input) bool {
+	a.recorder.ObserveSubmission(input)
+	return a.Behavior.FilterSubmitted(input)
+}
+
 func (a *agent) FilterIncoming(from certificate.MemberID, message wire.Message) bool {
+	a.recorder.ObserveMessage(from, message)
 	if newView, isNewView := message.(*wire.NewView); isNewView {
 		a.mutex.Lock()
 		a.newViews = append(a.newViews, viewID{newView.Statement.Epoch, newView.Statement.View})

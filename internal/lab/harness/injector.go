@@ -59,6 +59,9 @@ func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, ori
 		if fault.Kind == faults.StaleDisk {
 			steps = append(steps, step{(resumeOffset + fault.Start()) / 2, i.backUpDisks, current})
 		}
+		if fault.IsExternal() && fault.Target.DependsOnLeader() {
+			steps = append(steps, step{fault.Start(), i.recordExternalTarget, current})
+		}
 		if !fault.Kind.IsClientFlood() && !fault.IsExternal() {
 			steps = append(steps, step{fault.Start(), i.beginFault, current}, step{fault.End(), i.endFault, current})
 		}
@@ -116,6 +119,18 @@ func (i *injector) resolveTarget(current *injection) (err error) {
 // listLocalMembers returns the members of a fault that run on this machine.
 func (i *injector) listLocalMembers(current *injection) []certificate.MemberID {
 	return slices.DeleteFunc(slices.Clone(current.Members), func(id certificate.MemberID) bool { return !slices.Contains(i.options.IDs, id) })
+}
+
+// recordExternalTarget records whom the operator's fault must hit. Other machines do so if this one's members are down.
+func (i *injector) recordExternalTarget(current *injection) error {
+	err := i.resolveTarget(current)
+	if err == nil {
+		current.Began = time.Now()
+	}
+	if errors.Is(err, errNoLeader) {
+		return nil
+	}
+	return err
 }
 
 func (i *injector) beginFault(current *injection) error {

@@ -47,8 +47,8 @@ type Options struct {
 	Events *faults.EventLog
 	// ResumeOffset is the part of a schedule that had passed when this machine restarted, or 0.
 	ResumeOffset time.Duration
-	// UsagePath, if set, is the file in which MeasurePhases keeps its results for a machine that restarts.
-	UsagePath string
+	// KeepsUsage has MeasurePhases keep its results in Directory, for a machine that restarts.
+	KeepsUsage bool
 }
 
 // Members is the member processes on this machine. It is safe for concurrent use.

@@ -20,6 +20,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/lab/tracing"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -78,11 +79,12 @@ type memberCounters struct {
 
 // MeasurePhases returns the usage between each two consecutive boundaries, which are offsets from origin.
 // It returns after the last boundary, or with an error when ctx ends. After a restart of the machine,
-// the phases that have ended are those in Options.UsagePath, or else empty.
-func (m *Members) MeasurePhases(ctx context.Context, origin time.Time, boundaries []time.Duration, schedule []faults.Fault) ([]MachineUsage, error) {
+// the phases that have ended are those that Options.KeepsUsage has kept under name, or else empty.
+func (m *Members) MeasurePhases(ctx context.Context, name string, origin time.Time, boundaries []time.Duration, schedule []faults.Fault) ([]MachineUsage, error) {
 	endedCount, _ := slices.BinarySearch(boundaries[1:], m.options.ResumeOffset)
 	phases := make([]MachineUsage, endedCount)
-	saved, err := m.readUsage()
+	usagePath := filepath.Join(m.options.Directory, name+"-usage.json")
+	saved, err := readUsage(usagePath)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +98,7 @@ func (m *Members) MeasurePhases(ctx context.Context, origin time.Time, boundarie
 			next.scrapes.Wait()
 			if previous != nil {
 				phases = append(phases, m.compareSamples(previous, next))
-				err = errors.Join(err, m.saveUsage(phases))
+				err = errors.Join(err, m.saveUsage(usagePath, phases))
 			}
 			previous = next
 		}
@@ -121,8 +123,8 @@ func (m *Members) MeasurePhases(ctx context.Context, origin time.Time, boundarie
 	return phases, nil
 }
 
-func (m *Members) readUsage() (phases []MachineUsage, err error) {
-	data, err := os.ReadFile(m.options.UsagePath)
+func readUsage(path string) (phases []MachineUsage, err error) {
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -133,20 +135,23 @@ func (m *Members) readUsage() (phases []MachineUsage, err error) {
 	return phases, err
 }
 
-// saveUsage also syncs the members' logs, which have their complaints.
-func (m *Members) saveUsage(phases []MachineUsage) error {
-	if m.options.UsagePath == "" {
+// saveUsage also syncs the members' logs, which have their complaints, and their traces.
+func (m *Members) saveUsage(path string, phases []MachineUsage) error {
+	if !m.options.KeepsUsage {
 		return nil
 	}
 	for _, id := range m.options.IDs {
-		// An absent member has no log.
-		if file, err := os.Open(m.getLogPath(id)); err == nil {
+		for _, name := range []string{localcouncil.LogFile, tracing.FileName} {
+			file, err := os.Open(filepath.Join(provision.GetMemberPath(m.options.Directory, id), name))
+			if err != nil {
+				continue // an absent member has neither
+			}
 			if err := errors.Join(file.Sync(), file.Close()); err != nil {
 				return err
 			}
 		}
 	}
-	return disk.WriteFileAtomically(disk.OS{}, m.options.UsagePath, codec.EncodeJSON(phases))
+	return disk.WriteFileAtomically(disk.OS{}, path, codec.EncodeJSON(phases))
 }
 
 func (m *Members) getLogPath(id certificate.MemberID) string {

@@ -19,13 +19,14 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-var smallLayout = logstore.Layout{FrameBits: 8, SegmentBits: 11}
+var smallLayout = segment.Layout{FrameBits: 8, SegmentBits: 11}
 
 // newArchiveURL returns an empty prefix on the S3 server of .ci/with-s3.
 func newArchiveURL(t testing.TB) string {
@@ -141,7 +142,7 @@ func TestRunningMemberRepairsASegmentThatItsArchiveLost(t *testing.T) {
 		return countMessages(messages, "restored a log segment from a peer") > 0
 	})
 	paths := require.Value(filepath.Glob(filepath.Join(getLogPath(directory, id), "segments", "*.segment")))
-	if restored, _ := logstore.ParseSegmentName(filepath.Base(paths[0])); !slices.Contains(sealed, logstore.SealedSegment{SegmentRange: restored, IsEvicted: true}) {
+	if restored, _ := segment.ParseSegmentName(filepath.Base(paths[0])); !slices.Contains(sealed, logstore.SealedSegment{SegmentRange: restored, IsEvicted: true}) {
 		t.Errorf("the oldest segment on the disk is %s, which was not evicted", paths[0])
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -35,7 +36,7 @@ type chainWriter struct {
 	indexer *searchindex.Indexer
 }
 
-func newChainWriter(councilDirectory, path string, layout logstore.Layout) (*chainWriter, error) {
+func newChainWriter(councilDirectory, path string, layout segment.Layout) (*chainWriter, error) {
 	council, genesisEntries, err := memberdir.LoadGenesis(provision.GetMemberPath(councilDirectory, 0))
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -21,8 +21,8 @@ func BenchmarkFollower(b *testing.B) {
 		b.Run(fmt.Sprintf("rate=%v/redeem=%v", options.Rate, options.RedeemFraction), func(b *testing.B) {
 			options.RequestCount = 20_000
 			directory := generateCouncil(b, 4, options)
-			require.NoError(b, installTemplates(directory, nil, logstore.Layout{}))
-			local, member := openLedger(b, directory, 0, logstore.Layout{})
+			require.NoError(b, installTemplates(directory, nil, segment.Layout{}))
+			local, member := openLedger(b, directory, 0, segment.Layout{})
 			var blocks []*certificate.Block
 			require.NoError(b, local.Store.ScanBlocks(1, func(block *certificate.Block) error {
 				copied := new(certificate.Block)

@@ -26,8 +26,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -61,7 +61,7 @@ type Options struct {
 	Logger      *slog.Logger
 
 	// layout lets tests fill segments with few requests.
-	layout logstore.Layout
+	layout segment.Layout
 }
 
 // Validate reports options that Generate would refuse.
@@ -81,8 +81,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("%d requests at %v a second take more than 20 years", o.RequestCount, o.Rate)
 	case o.RetentionDays != 0 && (o.RetentionDays < state.MinRetentionDays || o.getIdleDuration() > maxDuration):
 		return fmt.Errorf("the retention is %d days, expected 0, or %d days to 19 years", o.RetentionDays, state.MinRetentionDays)
-	case o.SegmentBits > logstore.DefaultLayout.SegmentBits:
-		return fmt.Errorf("the segments have %d bits, expected at most %d", o.SegmentBits, logstore.DefaultLayout.SegmentBits)
+	case o.SegmentBits > segment.DefaultLayout.SegmentBits:
+		return fmt.Errorf("the segments have %d bits, expected at most %d", o.SegmentBits, segment.DefaultLayout.SegmentBits)
 	case slices.ContainsFunc(o.Lags, func(lag uint64) bool { return lag >= o.RequestCount }):
 		return fmt.Errorf("every lag in %v must be below the request count %d", o.Lags, o.RequestCount)
 	}
@@ -124,7 +124,7 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 		return err
 	}
 	if options.SegmentBits != 0 {
-		options.layout = logstore.Layout{FrameBits: min(options.SegmentBits-1, logstore.DefaultLayout.FrameBits), SegmentBits: options.SegmentBits}
+		options.layout = segment.Layout{FrameBits: min(options.SegmentBits-1, segment.DefaultLayout.FrameBits), SegmentBits: options.SegmentBits}
 		if err := os.WriteFile(getLayoutPath(councilDirectory), codec.EncodeJSON(options.layout), 0o600); err != nil {
 			return err
 		}

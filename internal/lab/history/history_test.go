@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -29,7 +30,7 @@ func generateCouncil(t testing.TB, memberCount int, options Options) string {
 	return directory
 }
 
-func openLedger(t testing.TB, directory string, id certificate.MemberID, layout logstore.Layout) (*ledger.Ledger, *memberdir.Directory) {
+func openLedger(t testing.TB, directory string, id certificate.MemberID, layout segment.Layout) (*ledger.Ledger, *memberdir.Directory) {
 	member, err := memberdir.Load(provision.GetMemberPath(directory, id))
 	require.NoError(t, err)
 	// A SnapshotLag of 1 forbids a replay from genesis.
@@ -57,7 +58,7 @@ func reexecuteLog(t *testing.T, local *ledger.Ledger, member *memberdir.Director
 }
 
 func TestInstalledHistoryIsValid(t *testing.T) {
-	options := Options{RequestCount: 3000, Rate: 10, Lags: []uint64{1000}, layout: logstore.Layout{FrameBits: 8, SegmentBits: 10}}
+	options := Options{RequestCount: 3000, Rate: 10, Lags: []uint64{1000}, layout: segment.Layout{FrameBits: 8, SegmentBits: 10}}
 	directory := generateCouncil(t, 4, options)
 	require.NoError(t, installTemplates(directory, nil, options.layout))
 	require.NoError(t, installTemplates(directory, map[certificate.MemberID]uint64{3: 1000}, options.layout))
@@ -92,7 +93,7 @@ func TestInstalledHistoryIsValid(t *testing.T) {
 }
 
 func TestLogTakesAtMost200BytesAnEntry(t *testing.T) {
-	options := Options{RequestCount: 17_000, Rate: 300, layout: logstore.Layout{FrameBits: 10, SegmentBits: 13}}
+	options := Options{RequestCount: 17_000, Rate: 300, layout: segment.Layout{FrameBits: 10, SegmentBits: 13}}
 	directory := generateCouncil(t, 31, options)
 	require.NoError(t, installTemplates(directory, nil, options.layout))
 	local, member := openLedger(t, directory, 0, options.layout)

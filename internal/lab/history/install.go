@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -43,10 +44,10 @@ func getLayoutPath(councilDirectory string) string {
 }
 
 // readLayout returns the layout with which Generate has written the history.
-func readLayout(councilDirectory string) (layout logstore.Layout, err error) {
+func readLayout(councilDirectory string) (layout segment.Layout, err error) {
 	data, err := os.ReadFile(getLayoutPath(councilDirectory))
 	if errors.Is(err, fs.ErrNotExist) {
-		return logstore.DefaultLayout, nil
+		return segment.DefaultLayout, nil
 	}
 	if err != nil {
 		return layout, err
@@ -55,7 +56,7 @@ func readLayout(councilDirectory string) (layout logstore.Layout, err error) {
 	return layout, err
 }
 
-func installTemplates(councilDirectory string, lags map[certificate.MemberID]uint64, layout logstore.Layout) error {
+func installTemplates(councilDirectory string, lags map[certificate.MemberID]uint64, layout segment.Layout) error {
 	ids, err := provision.ListMembers(councilDirectory)
 	if err != nil {
 		return err
@@ -92,7 +93,7 @@ func InstallElsewhere(councilDirectory string, lags map[string]uint64) (logSize 
 }
 
 // installSealed installs a template in each data directory of lags. It seals the one of minLag, and returns its size.
-func installSealed(councilDirectory string, lags map[string]uint64, minLag uint64, layout logstore.Layout) (logSize uint64, err error) {
+func installSealed(councilDirectory string, lags map[string]uint64, minLag uint64, layout segment.Layout) (logSize uint64, err error) {
 	sealedPath := getTemplatePath(councilDirectory, minLag) + ".sealed"
 	defer func() { err = errors.Join(err, os.RemoveAll(sealedPath)) }()
 	seal, err := sealTemplate(councilDirectory, getTemplatePath(councilDirectory, minLag), sealedPath, layout)
@@ -115,7 +116,7 @@ func installSealed(councilDirectory string, lags map[string]uint64, minLag uint6
 }
 
 // sealTemplate writes a copy of a template that ends with a seal.
-func sealTemplate(councilDirectory, templatePath, sealedPath string, layout logstore.Layout) (certificate.Header, error) {
+func sealTemplate(councilDirectory, templatePath, sealedPath string, layout segment.Layout) (certificate.Header, error) {
 	if err := cloneDirectory(templatePath, sealedPath); err != nil {
 		return certificate.Header{}, err
 	}
@@ -170,7 +171,7 @@ func cloneDirectory(sourcePath, destinationPath string) error {
 			return os.MkdirAll(destination, 0o700)
 		}
 		_, isSnapshot := logstore.ParseSnapshotName(entry.Name())
-		if _, isSealed := logstore.ParseSegmentName(entry.Name()); isSealed || isSnapshot {
+		if _, isSealed := segment.ParseSegmentName(entry.Name()); isSealed || isSnapshot {
 			return os.Link(source, destination)
 		}
 		return copyFile(source, destination)

@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -33,7 +34,7 @@ func TestMembersDeleteAndANewOneJoins(t *testing.T) {
 	require.NoError(t, err)
 	defer councilClient.Close()
 	council := councilClient.Council()
-	readStart := func(id certificate.MemberID) logstore.Position {
+	readStart := func(id certificate.MemberID) segment.Position {
 		start, _ := logstore.ReadCopyStart(getLogPath(directory, id), council.ID())
 		return start
 	}
@@ -43,7 +44,7 @@ func TestMembersDeleteAndANewOneJoins(t *testing.T) {
 		bucket := require.Value(archive.Open(config, council.ID()))
 		require.WaitUntil(t, counciltest.Timeout, "no disk and no bucket has the first segment", func() bool {
 			_, err := bucket.FindSegment(t.Context(), 0)
-			return errors.Is(err, logstore.ErrUnavailable) && len(listStoringMembers(directory, oldest)) == 0
+			return errors.Is(err, segment.ErrUnavailable) && len(listStoringMembers(directory, oldest)) == 0
 		})
 	})
 	start := readStart(0)
@@ -62,12 +63,12 @@ func TestMembersDeleteAndANewOneJoins(t *testing.T) {
 	require.WaitUntil(t, counciltest.Timeout, "the new member states its start", func() bool {
 		httpClient, baseURL, err := councilClient.HTTPClient(auditor, newID)
 		require.NoError(t, err)
-		response, err := httpClient.Do(require.Value(http.NewRequestWithContext(ctx, http.MethodGet, baseURL+logstore.RoutePrefix+"tip", nil)))
+		response, err := httpClient.Do(require.Value(http.NewRequestWithContext(ctx, http.MethodGet, baseURL+segment.RoutePrefix+"tip", nil)))
 		if err != nil {
 			return false
 		}
 		defer response.Body.Close()
-		return response.Header.Get(logstore.LogStartHeader) != ""
+		return response.Header.Get(segment.LogStartHeader) != ""
 	})
 	for _, index := range []uint64{start.LogSize, requestCount / 2, requestCount} {
 		require.Value(newMember.Prove(ctx, auditor, index))

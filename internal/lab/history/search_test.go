@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -40,7 +41,7 @@ func TestMembersCertifyAndServeTheSearchIndex(t *testing.T) {
 				return true
 			})
 			listIndexes := func(pattern string) (indexes []uint64) {
-				require.Value(newReader().Search(t.Context(), audit.Filter{Resource: pattern}, func(record audit.Record) bool {
+				require.Value(newReader().Search(t.Context(), logrecord.Filter{Resource: pattern}, func(record logrecord.Record) bool {
 					indexes = append(indexes, record.Index)
 					return true
 				}))
@@ -55,7 +56,7 @@ func TestMembersCertifyAndServeTheSearchIndex(t *testing.T) {
 
 // findSampleRequest returns an approved action after the genesis.
 func findSampleRequest(t testing.TB, reader *audit.Reader) (sample *certificate.Request) {
-	require.Value(reader.Search(t.Context(), audit.Filter{Outcome: certificate.OutcomeApproved}, func(record audit.Record) bool {
+	require.Value(reader.Search(t.Context(), logrecord.Filter{Outcome: certificate.OutcomeApproved}, func(record logrecord.Record) bool {
 		sample = record.Request
 		return false
 	}))

@@ -23,6 +23,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/assignment"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -53,7 +54,7 @@ func uploadLog(b *testing.B, directory string) archive.Config {
 }
 
 // evictUnassigned evicts what member id does not hold, as its archiver would. It compares the segments with those of member 0 in place of the objects.
-func evictUnassigned(b *testing.B, directory string, id certificate.MemberID, layout logstore.Layout, config archive.Config) (evictedCount int) {
+func evictUnassigned(b *testing.B, directory string, id certificate.MemberID, layout segment.Layout, config archive.Config) (evictedCount int) {
 	open := func(id certificate.MemberID) *ledger.Ledger {
 		loaded := require.Value(memberdir.Load(provision.GetMemberPath(directory, id)))
 		return require.Value(ledger.Open(disk.OS{}, loaded.DataPath, loaded.Council, loaded.GenesisEntries, ledger.Options{Store: logstore.Options{Layout: layout}}))

@@ -13,8 +13,10 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -22,7 +24,7 @@ import (
 )
 
 // openHistory returns the council in $BULWARK_HISTORY, which `bulwark-lab history` made, with a fresh copy of its log.
-func openHistory(b *testing.B) (directory string, layout logstore.Layout) {
+func openHistory(b *testing.B) (directory string, layout segment.Layout) {
 	directory = os.Getenv("BULWARK_HISTORY")
 	if directory == "" {
 		b.Skip("BULWARK_HISTORY is not set")
@@ -76,7 +78,7 @@ func BenchmarkSearch(b *testing.B) {
 	directory, layout := openHistory(b)
 	newReader := startAuditedMembers(b, directory, member.Options{Ledger: ledger.Options{Store: logstore.Options{Layout: layout}}, StorageTaskInterval: maxDuration})
 	principals, resources := map[string]int{}, map[string]int{}
-	require.Value(newReader().Search(b.Context(), audit.Filter{Range: audit.Range{ToIndex: 300_000}, Outcome: certificate.OutcomeApproved}, func(record audit.Record) bool {
+	require.Value(newReader().Search(b.Context(), logrecord.Filter{Range: logrecord.Range{ToIndex: 300_000}, Outcome: certificate.OutcomeApproved}, func(record logrecord.Record) bool {
 		principals[record.Request.Principal]++
 		resources[record.Request.Resource]++
 		return true
@@ -88,16 +90,16 @@ func BenchmarkSearch(b *testing.B) {
 	ctx, segments := b.Context(), require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(getLogPath(directory, 0))))
 	indexedCount := len(segments) - 4 // no kept snapshot has the roots of the last ones
 	for _, segmentCount := range []int{indexedCount / 10, indexedCount / 10 * 10} {
-		selection := audit.Range{ToIndex: segments[segmentCount].Start.LogSize}
-		search := func(filter audit.Filter) func(*testing.B) {
+		selection := logrecord.Range{ToIndex: segments[segmentCount].Start.LogSize}
+		search := func(filter logrecord.Filter) func(*testing.B) {
 			filter.Range = selection
 			return func(*testing.B) {
-				require.Value(newReader().Search(ctx, filter, func(audit.Record) bool { return true }))
+				require.Value(newReader().Search(ctx, filter, func(logrecord.Record) bool { return true }))
 			}
 		}
-		byPrincipal, takeRow := audit.Filter{Range: selection, Principal: principal}, func(*audit.ReportRow) bool { return true }
+		byPrincipal, takeRow := logrecord.Filter{Range: selection, Principal: principal}, func(*audit.ReportRow) bool { return true }
 		jobs := map[string]func(*testing.B){
-			"principal": search(byPrincipal), "resource": search(audit.Filter{Resource: resource}), "scan": search(audit.Filter{Resource: "?" + resource[1:]}),
+			"principal": search(byPrincipal), "resource": search(logrecord.Filter{Resource: resource}), "scan": search(logrecord.Filter{Resource: "?" + resource[1:]}),
 			"report":      func(*testing.B) { require.Value(newReader().ReportAll(ctx, byPrincipal, takeRow)) },
 			"report-scan": func(*testing.B) { require.Value(newReader().Report(ctx, byPrincipal, takeRow)) },
 			"parquet": func(b *testing.B) {

@@ -63,6 +63,8 @@ type task struct {
 	clientIndex int
 	class       record.Class
 	scheduled   time.Time
+	// dispatchDelay is the time from scheduled until the request was signed.
+	dispatchDelay time.Duration
 }
 
 // Offer sends each request at origin plus its offset, whatever the earlier
@@ -176,6 +178,7 @@ func (r *Recorder) fetchResponse(task *task, timeout time.Duration) (*record.Rec
 	request, council := &task.Request, task.client.Council()
 	var response *client.Result
 	err := request.Sign(council.ID(), task.Principal)
+	task.dispatchDelay = time.Since(task.scheduled)
 	sender := task.client.Client
 	if err == nil && task.class == record.Cold {
 		sender = client.New(council, task.client.Options)
@@ -200,6 +203,7 @@ func (r *Recorder) addResponse(task *task, council *certificate.Council, respons
 	result := &record.Record{
 		Principal: request.Principal, ID: request.ID, Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context,
 		Class: task.class, Site: task.client.Site, Scheduled: scheduled, Completed: scheduled.Add(time.Since(task.scheduled)),
+		DispatchMicroseconds: task.dispatchDelay.Microseconds(),
 	}
 	if err != nil {
 		result.Outcome, result.Error = classifyError(err), err.Error()

@@ -76,6 +76,8 @@ type Record struct {
 	Site      string                  `json:"site"`
 	// Scheduled is when the request was due to be sent, in Unix microseconds.
 	Scheduled certificate.Timestamp `json:"scheduled_us"`
+	// DispatchMicroseconds is the lab's own delay, from Scheduled until it had signed the request and called the client.
+	DispatchMicroseconds int64 `json:"dispatch_us,omitzero"`
 	// Completed is when the client had verified the certificate, or gave up.
 	Completed certificate.Timestamp `json:"completed_us"`
 	Outcome   Outcome               `json:"outcome"`

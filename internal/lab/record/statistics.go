@@ -143,3 +143,16 @@ func FindLongestGap(records []*Record) time.Duration {
 func ConvertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Microseconds()) / 1e3
 }
+
+// ComputeDispatchP99 returns the p99 of the lab's own delay before it sent the requests, in milliseconds.
+func ComputeDispatchP99(records []*Record) float64 {
+	if len(records) == 0 {
+		return 0
+	}
+	delays := make([]int64, len(records))
+	for index, record := range records {
+		delays[index] = record.DispatchMicroseconds
+	}
+	slices.Sort(delays)
+	return float64(delays[(len(delays)*99+99)/100-1]) / 1e3
+}

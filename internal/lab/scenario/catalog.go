@@ -123,6 +123,7 @@ var floodScenarios = []Scenario{
 	newFaultScenario("ten-mute-colluders", "Ten mute leaders beside colluders-4k", 11, limitPhaseWait(3, 5000), limitViewChanges(10)).withTimeout(10),
 	newFaultScenario("withhold-slow-colluders", "Ten members withhold requests, one as a slow leader, beside colluders-small", 14).withTimeout(10),
 	newFaultScenario("relays-colluders", "Ten members relay late and flood, beside colluders-small", 11).withTimeout(10),
+	newFaultScenario("lie-colluders", "The last two phases of incident: ten members lie, and then ten principals flood too", 17).withTimeout(10),
 }
 
 // incident is meant for many machines, with auditors and with an archive in which member 30 lags.

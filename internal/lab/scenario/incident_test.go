@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -72,7 +74,7 @@ func TestIncidentResumesAMachineCatchesUpAndAudits(t *testing.T) {
 			series := &Series{
 				Scenarios: []Scenario{incident}, Settings: settings, ArchivePath: archivePath, Start: start, SetupTime: setupTime, RecoveryTime: 2 * setupTime, TurnCount: 1,
 				MachineIndex: index, MachineCount: machineCount, Role: role, DataDirectory: dataDirectories[index], OutputDirectory: outputDirectory, KeepsData: true,
-				IsProfiling: index == eastIndex, Logger: logger,
+				IsProfiling: true, Logger: logger,
 			}
 			report := func(part *Part) error { parts[index] = part; return nil }
 			machines.Go(func() error {
@@ -102,6 +104,16 @@ func TestIncidentResumesAMachineCatchesUpAndAudits(t *testing.T) {
 		if result.QuorumSide.Audit[job].CertifiedCount == 0 {
 			t.Errorf("no %s succeeded: %q", job, result.QuorumSide.Errors[job])
 		}
+	}
+	var times strings.Builder
+	require.NoError(t, output.WriteTimes(&times, membership, []time.Duration{0, 16 * time.Second}))
+	for _, subject := range []string{"requests", "redemptions", "blocks"} {
+		if !regexp.MustCompile(`The traces cover [1-9][0-9]*( of [0-9]+)? ` + subject).MatchString(times.String()) {
+			t.Errorf("the traces cover no %s:\n%s", subject, times.String())
+		}
+	}
+	if !slices.ContainsFunc(result.Seconds, func(second lab.SecondSummary) bool { return second.SubmissionsPerRequest > 0 && second.P50 > 0 }) {
+		t.Errorf("the seconds are %+v, expected submissions and waits", result.Seconds)
 	}
 
 	auditPart := output.parts[machineCount-1]

@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/auditor"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/tracing"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 )
@@ -97,10 +98,10 @@ func (s *Series) runMembers(ctx context.Context, run *plannedRun, logs *lab.Stor
 	report, err := members.Run(ctx)
 	outputDirectory := filepath.Dir(s.getOutputPrefix(run))
 	for _, id := range logs.IDs {
-		for _, name := range []string{localcouncil.LogFile, harness.MetricsFile, "cpu.pprof"} {
-			// A member has no log if it did not start, and no profile without IsProfiling.
+		for _, name := range []string{localcouncil.LogFile, harness.MetricsFile, "cpu.pprof", tracing.FileName} {
+			// A member has no log if it did not start, and no profile or trace without IsProfiling.
 			if data, readError := os.ReadFile(filepath.Join(provision.GetMemberPath(logs.Directory, id), name)); readError == nil {
-				err = errors.Join(err, os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("%02d-%s", id, name)), data, 0o600))
+				err = errors.Join(err, os.WriteFile(getMemberOutputPath(outputDirectory, id, name), data, 0o600))
 			}
 		}
 	}

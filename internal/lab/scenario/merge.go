@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -65,10 +64,12 @@ func FindOutputs(directories []string) ([]RunOutput, error) {
 	return outputs, nil
 }
 
-// Merge returns the result of the run. It fails unless every machine has done its part.
+func (o RunOutput) listIndexes() []int { return slices.Sorted(maps.Keys(o.parts)) }
+
+// Merge returns the result of the run. It fails unless every member has a report. Any other machine that has not done its part is a violation.
 // dataDirectory, if set, is the DataDirectory of a machine with members that kept its data.
 func (o RunOutput) Merge(ctx context.Context, membership *certificate.Membership, dataDirectory string) (*Result, error) {
-	first := o.parts[slices.Min(slices.Collect(maps.Keys(o.parts)))]
+	first := o.parts[o.listIndexes()[0]]
 	scenario, err := Find(first.Scenario)
 	if err != nil {
 		return nil, err
@@ -83,14 +84,20 @@ func (o RunOutput) Merge(ctx context.Context, membership *certificate.Membership
 
 func (o RunOutput) mergeParts(ctx context.Context, scenario *Scenario, membership *certificate.Membership, first *Part, dataDirectory string) (*Result, error) {
 	load, err := scenario.BuildLoad(first.Settings)
-	if err := cmp.Or(err, o.checkCompleteness(first)); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	violations, err := o.checkCompleteness(first, membership)
+	if err != nil {
 		return nil, err
 	}
 	var outputs lab.MachineOutputs
-	var violations []string
-	var capacity, loadCPUSeconds float64
-	for index := range first.MachineCount {
+	var capacity, loadCPUSeconds, dispatchP99 float64
+	for _, index := range o.listIndexes() {
 		part := o.parts[index]
+		if part.Error != "" {
+			continue
+		}
 		for _, failure := range part.ListFailures() {
 			violations = append(violations, fmt.Sprintf("%s (machine %d)", failure, index))
 		}
@@ -106,6 +113,7 @@ func (o RunOutput) mergeParts(ctx context.Context, scenario *Scenario, membershi
 			return nil, err
 		}
 		outputs.Records = append(outputs.Records, history...)
+		dispatchP99 = max(dispatchP99, record.ComputeDispatchP99(record.SelectClasses(history, record.Normal, record.Urgent)))
 		capacity += part.Load.Capacity
 		loadCPUSeconds += part.Load.LoadCPUSeconds
 	}
@@ -123,12 +131,13 @@ func (o RunOutput) mergeParts(ctx context.Context, scenario *Scenario, membershi
 	if err != nil {
 		return nil, err
 	}
+	summary.DispatchP99 = dispatchP99
 	summary.Capacity, summary.LoadCPUSeconds, summary.Violations = capacity, loadCPUSeconds, append(summary.Violations, violations...)
 	return scenario.buildResult(first.Settings, first.MachineCount, summary), nil
 }
 
 func (o RunOutput) findKeptLogs(dataDirectory string) (*lab.StoredLogs, error) {
-	for index := range len(o.parts) {
+	for _, index := range o.listIndexes() {
 		if logs, err := readStoredLogs(getRunDirectory(dataDirectory, o.parts[index].Part)); err != nil || logs != nil {
 			return logs, err
 		}
@@ -136,21 +145,30 @@ func (o RunOutput) findKeptLogs(dataDirectory string) (*lab.StoredLogs, error) {
 	return nil, fmt.Errorf("%s has no members' data of this run: join needs --keep-data", dataDirectory)
 }
 
-// checkCompleteness requires a part of each machine, with the settings of first.
-func (o RunOutput) checkCompleteness(first *Part) error {
+// checkCompleteness returns a violation for each machine that has failed, and one for those without an output.
+// It returns an error if the machines' settings differ from those of first, or if a member or all load is absent.
+func (o RunOutput) checkCompleteness(first *Part, membership *certificate.Membership) (violations []string, err error) {
 	var missingIndexes []int
+	memberCount, hasLoad := 0, false
 	for index := range first.MachineCount {
 		switch part, exists := o.parts[index]; {
 		case !exists:
 			missingIndexes = append(missingIndexes, index)
 		case part.Scenario != first.Scenario || part.Settings != first.Settings || part.MachineCount != first.MachineCount:
-			return fmt.Errorf("machines %d and %d had different arguments", first.MachineIndex, index)
+			return nil, fmt.Errorf("machines %d and %d had different arguments", first.MachineIndex, index)
 		case part.Error != "" || part.Members == nil && part.Load == nil && part.Audit == nil:
-			return fmt.Errorf("machine %d failed: %q", index, part.Error)
+			violations = append(violations, fmt.Sprintf("invalid run: machine %d failed: %q", index, part.Error))
+		case part.Members != nil:
+			memberCount += len(part.Members.IDs)
+		case part.Load != nil:
+			hasLoad = true
 		}
 	}
 	if len(missingIndexes) > 0 {
-		return fmt.Errorf("the output of machines %v is missing", missingIndexes)
+		violations = append(violations, fmt.Sprintf("invalid run: the output of machines %v is missing", missingIndexes))
 	}
-	return nil
+	if memberCount < len(membership.Members()) || !hasLoad {
+		return nil, fmt.Errorf("the outputs lack the load or some members: %s", strings.Join(violations, "; "))
+	}
+	return violations, nil
 }

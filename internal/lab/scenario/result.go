@@ -87,6 +87,7 @@ func (r *Result) WriteText(output io.Writer) error {
 		fmt.Fprintln(table)
 	}
 	r.WriteStages(table)
+	fmt.Fprintf(table, "The waits include the lab's own delay, whose p99 was %.0f ms on the worst load machine.\n", r.DispatchP99)
 	if r.Redeem != nil {
 		fmt.Fprintf(table, "%d of %d redemptions failed; p99 %.0f ms.\n", r.Redeem.FailedCount, r.Redeem.OfferedCount, restoreInfinity(r.Redeem.P99))
 	}
@@ -118,6 +119,12 @@ func (r *Result) writeMachineFindings(table io.Writer) {
 	}
 	for _, change := range r.ViewChanges {
 		fmt.Fprintf(table, "At %v s, view %d of epoch %d replaced member %d (%s).\n", change.Seconds, change.View, change.Epoch, change.ReplacedLeader, cmp.Or(change.Fault, "no fault"))
+		if failover := change.Failover; failover != nil {
+			fmt.Fprintf(table, "  The longest wait was %.0f ms, and the p99 was over twice its earlier %.0f ms in %d seconds. "+
+				"Submissions a request rose from %.2f to %.2f, and connections a second from %.0f to %.0f.\n",
+				restoreInfinity(failover.Peak.Max), restoreInfinity(failover.Before.P99), failover.SlowSecondCount,
+				failover.Before.SubmissionsPerRequest, failover.Peak.SubmissionsPerRequest, failover.Before.AcceptedCount, failover.Peak.AcceptedCount)
+		}
 	}
 	for _, restart := range r.Restarts {
 		fmt.Fprintf(table, "At %v s, member %d started. It voted after %v s, and had the whole log after %v s.\n",

@@ -137,9 +137,6 @@ func (s *Scenario) BuildLoad(settings Settings) (load lab.Load, err error) {
 		if fault.Kind.CanBeExternal() {
 			fault.ExternalDelaySeconds = settings.ExternalDelaySeconds
 		}
-		if fault.IsExternal() && fault.Target.DependsOnLeader() {
-			return load, fmt.Errorf("scenario %s: the target of its %s depends on the leader, so it cannot be external", s.Name, fault.Kind)
-		}
 	}
 	if settings.MemberCount < DefaultSettings.MemberCount {
 		load.Faults = shrinkSchedule(load.Faults, settings.MemberCount)

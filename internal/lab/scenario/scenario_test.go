@@ -139,10 +139,3 @@ func TestAuditorsCoverEachSiteAndEachShardOnce(t *testing.T) {
 		require.Equal(t, "the sites with a mirror", len(slices.Compact(mirrorSites)), min(auditorCount, 5))
 	}
 }
-
-func TestExternalFaultMustNotDependOnTheLeader(t *testing.T) {
-	found := require.Value(Find("leader-site-partitioned"))
-	if _, err := found.BuildLoad(Settings{MemberCount: 31, RateFactor: 1, ExternalDelaySeconds: 1}); err == nil {
-		t.Error("BuildLoad left a partition of the leader's site to the operator, who cannot know that site")
-	}
-}

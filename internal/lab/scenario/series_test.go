@@ -37,7 +37,15 @@ func TestTurnsOfTwoBuildsDoNotOverlap(t *testing.T) {
 func TestBurstsOnOneMachineReplaceTheLoadOfTheirSite(t *testing.T) {
 	t.Parallel()
 	bursts := Scenario{Phases: "50:1s,50:1s", Timeout: time.Minute, BurstSite: "south", OmitsWAN: true}
-	result := require.Value(bursts.RunLocally(t.Context(), Settings{MemberCount: 4, RateFactor: 1}, lab.Options{Logger: slog.New(slog.DiscardHandler)}))
+	directory := filepath.Join(t.TempDir(), "council")
+	options := lab.Options{Logger: slog.New(slog.DiscardHandler), Directory: directory, IsProfiling: true}
+	options.HistoryPath = filepath.Join(directory, "history.jsonl")
+	result := require.Value(bursts.RunLocally(t.Context(), Settings{MemberCount: 4, RateFactor: 1}, options))
+	var times strings.Builder
+	require.NoError(t, bursts.WriteLocalTimes(&times, result, options))
+	if !strings.Contains(times.String(), "answer and its check") {
+		t.Errorf("the times have no table of requests:\n%s", times.String())
+	}
 	require.Equal(t, "the failures", strings.Join(result.ListFailures(), "; "), "")
 	require.Equal(t, "the phase count", len(result.Phases), 2)
 	require.Equal(t, "the requests of south before the burst", result.Phases[0].Sites["south"].OfferedCount, 0)
@@ -101,8 +109,15 @@ func TestMachineForEachMemberCutsOffASiteWithItsClients(t *testing.T) {
 		t.Errorf("member 0 used %+v, with %v submissions a request", member, before.SubmissionsPerRequest)
 	}
 
+	require.NoError(t, os.Remove(require.Value(filepath.Glob(filepath.Join(outputDirectory, "*", "machine-005.json")))[0]))
+	partial := require.Value(mergeOutputs())
+	require.Equal(t, "the failures without a load machine", strings.Join(partial.ListFailures(), "; "), "invalid run: the output of machines [5] is missing")
+	if partial.CertifiedCount == 0 || partial.CertifiedCount >= result.CertifiedCount {
+		t.Errorf("one of two load machines has %d of the %d certificates", partial.CertifiedCount, result.CertifiedCount)
+	}
+
 	require.NoError(t, os.Remove(require.Value(filepath.Glob(filepath.Join(outputDirectory, "*", "machine-002.json")))[0]))
-	if _, err := mergeOutputs(); err == nil || !strings.Contains(err.Error(), "[2] is missing") {
+	if _, err := mergeOutputs(); err == nil || !strings.Contains(err.Error(), "[2 5] is missing") {
 		t.Errorf("the merge without machine 2 returned %v", err)
 	}
 }

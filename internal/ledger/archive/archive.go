@@ -22,6 +22,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/resolver"
 )
 
@@ -41,7 +42,7 @@ type Archive struct {
 	// prefix ends with a slash.
 	prefix string
 	// onDamagedIndex, if set, is told of an object whose frames were read without its index.
-	onDamagedIndex func(segment logstore.SegmentRange, cause error)
+	onDamagedIndex func(segment segment.SegmentRange, cause error)
 }
 
 // ErrPlainHTTP means that an http URL names a host outside loopback, without Config.AllowsPlainHTTP.
@@ -89,7 +90,7 @@ func openArchive(config Config, councilID certificate.Hash, stallTimeout time.Du
 
 // Object is an archived segment.
 type Object struct {
-	logstore.SegmentRange
+	segment.SegmentRange
 	Size int64
 	// Version changes when the object is written again or moves to another storage class.
 	Version string
@@ -106,12 +107,12 @@ func (a *Archive) List(ctx context.Context, height uint64) iter.Seq2[Object, err
 
 func (a *Archive) listObjects(ctx context.Context, height uint64, pageSize int) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		for info, err := range a.listKeys(ctx, "", logstore.FormatNameBound(height), pageSize) {
+		for info, err := range a.listKeys(ctx, "", segment.FormatNameBound(height), pageSize) {
 			if err != nil {
 				yield(Object{}, err)
 				return
 			}
-			segment, isSegment := logstore.ParseSegmentName(strings.TrimPrefix(info.Key, a.prefix))
+			segment, isSegment := segment.ParseSegmentName(strings.TrimPrefix(info.Key, a.prefix))
 			if isSegment && segment.End.BlockCount > height && !yield(Object{segment, info.Size, formatVersion(info)}, nil) {
 				return
 			}
@@ -147,7 +148,7 @@ func (a *Archive) listKeys(ctx context.Context, directory, startAfter string, pa
 func (a *Archive) findObject(ctx context.Context, height uint64) (Object, error) {
 	for object, err := range a.listObjects(ctx, height, 1) {
 		if err == nil && object.Start.BlockCount > height {
-			err = fmt.Errorf("the archive lacks height %d: %w", height, logstore.ErrUnavailable)
+			err = fmt.Errorf("the archive lacks height %d: %w", height, segment.ErrUnavailable)
 		}
 		return object, err
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -64,7 +65,7 @@ func (f *fixture) appendDays(dayCount, entrySize int) {
 }
 
 func (f *fixture) openStore(fileSystem *memdisk.Disk) *logstore.Store {
-	store, err := logstore.Open(fileSystem, "/log", f.Council, nil, logstore.Options{Layout: logstore.Layout{FrameBits: 6, SegmentBits: 9}})
+	store, err := logstore.Open(fileSystem, "/log", f.Council, nil, logstore.Options{Layout: segment.Layout{FrameBits: 6, SegmentBits: 9}})
 	require.NoError(f.t, err)
 	return store
 }
@@ -100,7 +101,7 @@ func (f *fixture) alterObject(alter func([]byte) []byte) {
 	f.alterSegmentObject(f.store.ListSealed()[0].SegmentRange, alter)
 }
 
-func (f *fixture) alterSegmentObject(segment logstore.SegmentRange, alter func([]byte) []byte) {
+func (f *fixture) alterSegmentObject(segment segment.SegmentRange, alter func([]byte) []byte) {
 	ctx, client, key := f.t.Context(), f.archive.client.Client, f.archive.prefix+segment.FileName()
 	object, err := client.GetObject(ctx, f.archive.bucket, key, minio.GetObjectOptions{})
 	require.NoError(f.t, err)
@@ -187,11 +188,11 @@ func TestDamagedSegmentIsNotUploaded(t *testing.T) {
 	f := newFixture(t, os.Getenv(serverVariable), 100)
 	require.NoError(t, f.fileSystem.FlipBit("/log/segments/"+f.store.ListSealed()[0].FileName(), 5000, 0))
 	archiver := f.newArchiver(Config{RetentionDays: 1})
-	if err := archiver.Synchronize(t.Context()); !errors.Is(err, logstore.ErrDamaged) || archiver.CountUnarchived() != 1 {
+	if err := archiver.Synchronize(t.Context()); !errors.Is(err, segment.ErrDamaged) || archiver.CountUnarchived() != 1 {
 		t.Errorf("Synchronize = %v with %d unarchived segments, expected ErrDamaged and 1", err, archiver.CountUnarchived())
 	}
 	f.requireEvicted(false, true, false)
-	if _, err := f.archive.FindSegment(t.Context(), 0); !errors.Is(err, logstore.ErrUnavailable) {
+	if _, err := f.archive.FindSegment(t.Context(), 0); !errors.Is(err, segment.ErrUnavailable) {
 		t.Errorf("FindSegment = %v, expected ErrUnavailable", err)
 	}
 }
@@ -202,7 +203,7 @@ func TestEmptyMemberBackfillsFromTheArchive(t *testing.T) {
 	empty := f.openStore(memdisk.New(1))
 	for data, err := range f.store.ReadFrames(t.Context(), f.Tip.Height, f.Tip.Height) {
 		require.NoError(t, err)
-		frame, err := logstore.ParseFrame(data)
+		frame, err := segment.ParseFrame(data)
 		require.NoError(t, err)
 		require.NoError(t, empty.AppendAfterGap(frame, f.blocks[frame.Parent.Height:], &frame.Certified.QC))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // segmentTimeout bounds the upload or the verification of one segment.
@@ -27,7 +28,7 @@ type Archiver struct {
 	store    *logstore.Store
 	config   Config
 	throttle logstore.Throttle
-	verifyQC logstore.VerifyQCFunc
+	verifyQC segment.VerifyQCFunc
 	logger   *slog.Logger
 
 	// archived holds the first heights of the segments seen in the archive.
@@ -57,9 +58,9 @@ type Archiver struct {
 
 // NewArchiver returns an archiver, and makes store read evicted frames from archive. verifyQC
 // checks the signatures of archived QCs. throttle paces both disk reads and transfers.
-func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQC logstore.VerifyQCFunc, throttle logstore.Throttle, logger *slog.Logger) *Archiver {
+func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQC segment.VerifyQCFunc, throttle logstore.Throttle, logger *slog.Logger) *Archiver {
 	reporting := *archive
-	reporting.onDamagedIndex = func(segment logstore.SegmentRange, cause error) {
+	reporting.onDamagedIndex = func(segment segment.SegmentRange, cause error) {
 		store.ReportDamagedCopy(segment, segment.Start.BlockCount, cause)
 	}
 	store.SetArchive(&reporting, verifyQC)
@@ -98,7 +99,7 @@ func (a *Archiver) CountUnarchived() int {
 	return max(len(a.store.ListSealed())-int(a.archivedCount.Load()), 0)
 }
 
-func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
+func (a *Archiver) setArchived(segment segment.SegmentRange, isArchived bool) {
 	a.archived[segment.Start.BlockCount] = true
 	if !isArchived {
 		delete(a.archived, segment.Start.BlockCount)
@@ -158,23 +159,23 @@ func (a *Archiver) listDue(sealed []logstore.SealedSegment, expired map[uint64]b
 // probeEvicted looks for the object of the oldest evicted segment, so that each pass notices a
 // deleted or emptied bucket. The member's log then stops counting as whole.
 func (a *Archiver) probeEvicted(ctx context.Context, sealed []logstore.SealedSegment) (err error) {
-	for _, segment := range sealed {
-		if !segment.IsEvicted {
+	for _, sealedSegment := range sealed {
+		if !sealedSegment.IsEvicted {
 			continue
 		}
 		if err == nil {
-			_, err = a.store.Archive().FindSegment(ctx, segment.Start.BlockCount)
+			_, err = a.store.Archive().FindSegment(ctx, sealedSegment.Start.BlockCount)
 		}
 		response, _ := errors.AsType[minio.ErrorResponse](err)
 		switch {
-		case errors.Is(err, logstore.ErrUnavailable) || errors.Is(err, logstore.ErrOutOfRange):
+		case errors.Is(err, segment.ErrUnavailable) || errors.Is(err, logstore.ErrOutOfRange):
 			// The next pass takes the report, and lists the bucket for the others.
-			a.store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, err)
+			a.store.ReportDamagedCopy(sealedSegment.SegmentRange, sealedSegment.Start.BlockCount, err)
 			return nil
 		case response.Code != minio.NoSuchBucket:
 			return err
 		}
-		a.store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, err)
+		a.store.ReportDamagedCopy(sealedSegment.SegmentRange, sealedSegment.Start.BlockCount, err)
 	}
 	return err
 }
@@ -187,7 +188,7 @@ func (a *Archiver) takeDamageReports() (failures []error) {
 		return nil
 	}
 	for _, report := range reports {
-		if errors.Is(report.Cause, logstore.ErrDamaged) {
+		if errors.Is(report.Cause, segment.ErrDamaged) {
 			a.damaged[report.Segment.Start.BlockCount] = true
 		}
 	}
@@ -241,8 +242,8 @@ func (a *Archiver) visitListed(ctx context.Context, segments []logstore.SealedSe
 	return nil
 }
 
-func (a *Archiver) synchronizeSegment(ctx context.Context, segment logstore.SegmentRange, isExpired bool) error {
-	height := segment.Start.BlockCount
+func (a *Archiver) synchronizeSegment(ctx context.Context, segmentRange segment.SegmentRange, isExpired bool) error {
+	height := segmentRange.Start.BlockCount
 	needsUpload := !a.config.IsReadOnly && (!a.archived[height] || a.damaged[height])
 	if !needsUpload && (!isExpired || !a.archived[height]) {
 		return nil
@@ -250,22 +251,22 @@ func (a *Archiver) synchronizeSegment(ctx context.Context, segment logstore.Segm
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
 	if needsUpload {
-		if err := a.uploadSegment(ctx, segment, a.damaged[height]); err != nil || !isExpired {
+		if err := a.uploadSegment(ctx, segmentRange, a.damaged[height]); err != nil || !isExpired {
 			return err
 		}
 	}
-	err := a.evictSegment(ctx, segment)
-	if errors.Is(err, logstore.ErrDamaged) && !a.config.IsReadOnly {
+	err := a.evictSegment(ctx, segmentRange)
+	if errors.Is(err, segment.ErrDamaged) && !a.config.IsReadOnly {
 		// upload refuses a damaged local file, so this replaces only a damaged object.
-		err = errors.Join(err, a.uploadSegment(ctx, segment, true))
+		err = errors.Join(err, a.uploadSegment(ctx, segmentRange, true))
 	} else if err != nil {
-		a.setArchived(segment, false) // the object may have been deleted
+		a.setArchived(segmentRange, false) // the object may have been deleted
 	}
 	return err
 }
 
 // uploadSegment keeps an object that another member has uploaded meanwhile, unless canReplace is set.
-func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRange, canReplace bool) error {
+func (a *Archiver) uploadSegment(ctx context.Context, segment segment.SegmentRange, canReplace bool) error {
 	err := a.store.Scrub(ctx, segment.Start.BlockCount, a.throttle)
 	if err == nil {
 		err = a.store.ExportSegment(segment, func(file *io.SectionReader) error {
@@ -281,7 +282,7 @@ func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRa
 	return nil
 }
 
-func (a *Archiver) evictSegment(ctx context.Context, segment logstore.SegmentRange) error {
+func (a *Archiver) evictSegment(ctx context.Context, segment segment.SegmentRange) error {
 	object, err := a.findListedObject(ctx, segment.Start.BlockCount)
 	if err != nil {
 		return err

@@ -9,19 +9,19 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // deletionSchedule belongs to DeleteExpired.
 type deletionSchedule struct {
 	// pending is the start of the store's log at seenAt, and snapshotIndex its minimum index then.
-	pending       logstore.Position
+	pending       segment.Position
 	snapshotIndex uint64
 	seenAt        time.Time
 	// done is the position before which the archive has no object.
-	done logstore.Position
+	done segment.Position
 	// forgotten is the last argument of forgetSegmentsBefore.
-	forgotten logstore.Position
+	forgotten segment.Position
 }
 
 // DeleteExpired deletes the objects of the segments and snapshots that the store has deleted at least delay before now.
@@ -51,7 +51,7 @@ func (a *Archiver) DeleteExpired(ctx context.Context, now time.Time, delay time.
 	return nil
 }
 
-func (a *Archiver) listExpiredNames(ctx context.Context, start logstore.Position, snapshotIndex uint64) (names []string, err error) {
+func (a *Archiver) listExpiredNames(ctx context.Context, start segment.Position, snapshotIndex uint64) (names []string, err error) {
 	for object, err := range a.archive.List(ctx, 0) {
 		if err != nil {
 			return nil, err
@@ -74,7 +74,7 @@ func (a *Archiver) listExpiredNames(ctx context.Context, start logstore.Position
 }
 
 // forgetSegmentsBefore drops what the archiver knows about deleted segments.
-func (a *Archiver) forgetSegmentsBefore(start logstore.Position) {
+func (a *Archiver) forgetSegmentsBefore(start segment.Position) {
 	if start == a.deletion.forgotten {
 		return
 	}

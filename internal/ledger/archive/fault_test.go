@@ -20,7 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -29,7 +29,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // splitObject returns the frames and the index of a segment file, which alias data.
 func splitObject(data []byte) (frames [][]byte, index []byte) {
 	for {
-		frame, err := logstore.ReadFrame(bytes.NewReader(data))
+		frame, err := segment.ReadFrame(bytes.NewReader(data))
 		if err != nil {
 			return frames, data
 		}
@@ -41,7 +41,7 @@ func splitObject(data []byte) (frames [][]byte, index []byte) {
 func alterSignatures(data []byte) []byte {
 	frames, _ := splitObject(data)
 	for _, encoded := range frames {
-		if certified := require.Value(logstore.ParseFrame(encoded)).Certified; certified != nil {
+		if certified := require.Value(segment.ParseFrame(encoded)).Certified; certified != nil {
 			encoded[bytes.Index(encoded, certified.QC.Signatures[0][:])] ^= 1
 			end := len(encoded) - crc32.Size
 			binary.BigEndian.PutUint32(encoded[end:], crc32.Checksum(encoded[:end], castagnoli))
@@ -226,7 +226,7 @@ func TestEmptyObjectIsDamage(t *testing.T) {
 	for _, err = range archive.streamFrames(t.Context(), Object{}, 0, 0) {
 		break
 	}
-	if !errors.Is(err, logstore.ErrDamaged) {
+	if !errors.Is(err, segment.ErrDamaged) {
 		t.Errorf("streamFrames = %v, expected ErrDamaged", err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const hashBufferSize = 1 << 20
@@ -24,7 +25,7 @@ func (a *Archive) streamFrames(ctx context.Context, object Object, firstHeight, 
 	switch {
 	case err == nil:
 		return reader.readFrames(offset, endOffset)
-	case !errors.Is(err, logstore.ErrDamaged):
+	case !errors.Is(err, segment.ErrDamaged):
 		return func(yield func([]byte, error) bool) { yield(nil, err) }
 	case a.onDamagedIndex != nil:
 		a.onDamagedIndex(object.SegmentRange, err)
@@ -33,7 +34,7 @@ func (a *Archive) streamFrames(ctx context.Context, object Object, firstHeight, 
 }
 
 // findSegmentObject returns the object of segment.
-func (a *Archive) findSegmentObject(ctx context.Context, segment logstore.SegmentRange) (Object, error) {
+func (a *Archive) findSegmentObject(ctx context.Context, segment segment.SegmentRange) (Object, error) {
 	object, err := a.findObject(ctx, segment.Start.BlockCount)
 	if err == nil && object.SegmentRange != segment {
 		err = fmt.Errorf("object %s is no segment of the log, and hides %s; delete it", object.FileName(), segment.FileName())
@@ -42,18 +43,18 @@ func (a *Archive) findSegmentObject(ctx context.Context, segment logstore.Segmen
 }
 
 // checkFooter reads the end of the object of segment, and so notices a truncation.
-func (a *Archive) checkFooter(ctx context.Context, segment logstore.SegmentRange) error {
-	object, err := a.findSegmentObject(ctx, segment)
+func (a *Archive) checkFooter(ctx context.Context, segmentRange segment.SegmentRange) error {
+	object, err := a.findSegmentObject(ctx, segmentRange)
 	if err != nil {
 		return err
 	}
 	reader := &objectReader{archive: a, ctx: ctx, object: object}
-	_, err = logstore.OpenSegment(reader, object.Size, segment)
+	_, err = segment.OpenSegment(reader, object.Size, segmentRange)
 	return cmp.Or(reader.failure, classifyVersion(err))
 }
 
 // readIndex implements logstore.ArchivedCopy.ReadIndex.
-func (a *Archive) readIndex(ctx context.Context, segment logstore.SegmentRange, offset, maxSize int64) ([]byte, error) {
+func (a *Archive) readIndex(ctx context.Context, segment segment.SegmentRange, offset, maxSize int64) ([]byte, error) {
 	object, err := a.findSegmentObject(ctx, segment)
 	if err != nil {
 		return nil, err
@@ -64,11 +65,11 @@ func (a *Archive) readIndex(ctx context.Context, segment logstore.SegmentRange, 
 }
 
 // ReadRange implements logstore.RangeSource.
-func (a *Archive) ReadRange(ctx context.Context, segment logstore.SegmentRange, offset, endOffset int64) ([]byte, error) {
-	reader := &objectReader{archive: a, ctx: ctx, object: Object{SegmentRange: segment, Size: endOffset}}
+func (a *Archive) ReadRange(ctx context.Context, segmentRange segment.SegmentRange, offset, endOffset int64) ([]byte, error) {
+	reader := &objectReader{archive: a, ctx: ctx, object: Object{SegmentRange: segmentRange, Size: endOffset}}
 	body, err := reader.openRange(offset, endOffset)
 	if getStatus(err) == http.StatusRequestedRangeNotSatisfiable {
-		err = fmt.Errorf("%w: %w", logstore.ErrUnavailable, err)
+		err = fmt.Errorf("%w: %w", segment.ErrUnavailable, err)
 	}
 	if err != nil {
 		return nil, err
@@ -76,13 +77,13 @@ func (a *Archive) ReadRange(ctx context.Context, segment logstore.SegmentRange, 
 	defer body.Close()
 	data := make([]byte, endOffset-offset)
 	if _, err = io.ReadFull(body, data); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: the response ends before offset %d", logstore.ErrUnavailable, endOffset)
+		err = fmt.Errorf("%w: the response ends before offset %d", segment.ErrUnavailable, endOffset)
 	}
 	return data, err
 }
 
 // hashObject returns the SHA-256 of object.
-func (a *Archive) hashObject(ctx context.Context, object Object, throttle logstore.Throttle) (digest logstore.Hash, err error) {
+func (a *Archive) hashObject(ctx context.Context, object Object, throttle logstore.Throttle) (digest segment.Hash, err error) {
 	body, err := (&objectReader{archive: a, ctx: ctx, object: object}).openRange(0, object.Size)
 	if err != nil {
 		return digest, err
@@ -96,7 +97,7 @@ func (a *Archive) hashObject(ctx context.Context, object Object, throttle logsto
 		hash.Write(part)
 		err = cmp.Or(err, throttle(ctx, len(part)))
 	}
-	return logstore.Hash(hash.Sum(nil)), err
+	return segment.Hash(hash.Sum(nil)), err
 }
 
 // objectReader is an io.ReaderAt that makes one range request a call.
@@ -110,7 +111,7 @@ type objectReader struct {
 }
 
 func (r *objectReader) findBytes(firstHeight, lastHeight uint64) (offset, endOffset int64, err error) {
-	segment, err := logstore.OpenSegment(r, r.object.Size, r.object.SegmentRange)
+	segment, err := segment.OpenSegment(r, r.object.Size, r.object.SegmentRange)
 	if err == nil {
 		err = segment.PrefetchFrameRecords()
 	}
@@ -123,14 +124,14 @@ func (r *objectReader) findBytes(firstHeight, lastHeight uint64) (offset, endOff
 func (r *objectReader) openRange(offset, endOffset int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
 	if offset >= endOffset || endOffset > r.object.Size || options.SetRange(offset, endOffset-1) != nil {
-		return nil, fmt.Errorf("%w: bytes [%d, %d) are outside an object of %d bytes", logstore.ErrDamaged, offset, endOffset, r.object.Size)
+		return nil, fmt.Errorf("%w: bytes [%d, %d) are outside an object of %d bytes", segment.ErrDamaged, offset, endOffset, r.object.Size)
 	}
 	if err := r.archive.credentials.refresh(r.ctx); err != nil {
 		return nil, err
 	}
 	body, _, _, err := r.archive.client.GetObject(r.ctx, r.archive.bucket, r.archive.prefix+r.object.FileName(), options)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fmt.Errorf("%w: %w", logstore.ErrUnavailable, err)
+		err = fmt.Errorf("%w: %w", segment.ErrUnavailable, err)
 	}
 	return body, err
 }
@@ -157,10 +158,10 @@ func (r *objectReader) readFrames(offset, endOffset int64) iter.Seq2[[]byte, err
 		}
 		defer body.Close()
 		for rest := (&io.LimitedReader{R: body, N: endOffset - offset}); rest.N > 0; {
-			data, err := logstore.ReadFrame(rest)
+			data, err := segment.ReadFrame(rest)
 			switch {
 			case errors.Is(err, io.ErrUnexpectedEOF) && rest.N == 0:
-				err = fmt.Errorf("%w: a frame extends beyond offset %d", logstore.ErrDamaged, endOffset)
+				err = fmt.Errorf("%w: a frame extends beyond offset %d", segment.ErrDamaged, endOffset)
 			case errors.Is(err, io.EOF):
 				err = io.ErrUnexpectedEOF
 			}
@@ -174,7 +175,7 @@ func (r *objectReader) readFrames(offset, endOffset int64) iter.Seq2[[]byte, err
 // scanFrames finds frames without the index, by reading the object from its start.
 func (r *objectReader) scanFrames(firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		var frame logstore.Frame
+		var frame segment.Frame
 		for data, err := range r.readFrames(0, r.object.Size) {
 			if err == nil {
 				err = frame.Parse(data)
@@ -192,8 +193,8 @@ func (r *objectReader) scanFrames(firstHeight, lastHeight uint64) iter.Seq2[[]by
 
 // classifyVersion makes an unknown version in an object damage, since the object must be replaced.
 func classifyVersion(err error) error {
-	if errors.Is(err, logstore.ErrUnsupportedVersion) {
-		return fmt.Errorf("%w: %w", logstore.ErrDamaged, err)
+	if errors.Is(err, segment.ErrUnsupportedVersion) {
+		return fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -22,7 +23,7 @@ import (
 const unprobedIndex = rotatingProbeCount + 1
 
 // evictManySegments returns the evicted segment at unprobedIndex.
-func (f *fixture) evictManySegments() logstore.SegmentRange {
+func (f *fixture) evictManySegments() segment.SegmentRange {
 	f.appendDays(8, 10)
 	require.NoError(f.t, f.newArchiver(Config{RetentionDays: 1}).Synchronize(f.t.Context()))
 	sealed := f.store.ListSealed()
@@ -124,9 +125,9 @@ func TestDamageWithAnUnchangedListingFailsTheVerification(t *testing.T) {
 	require.NoError(t, f.newArchiver(Config{}).Synchronize(t.Context()))
 	var damaged []byte
 	f.alterObject(func(data []byte) []byte { damaged = objectFaults["frame"](bytes.Clone(data)); return data })
-	archiver, segment := f.newArchiver(Config{RetentionDays: 1}), f.store.ListSealed()[0].SegmentRange
+	archiver, segmentRange := f.newArchiver(Config{RetentionDays: 1}), f.store.ListSealed()[0].SegmentRange
 	require.NoError(t, archiver.Synchronize(t.Context()))
-	damagedObjects.Store(segment.FileName(), damaged)
+	damagedObjects.Store(segmentRange.FileName(), damaged)
 	require.NoError(t, archiver.CheckReachability(t.Context()))
 	require.Equal(t, "the damaged segments that the periodic check finds", f.store.CountDamagedSegments(), 0)
 
@@ -139,7 +140,7 @@ func TestDamageWithAnUnchangedListingFailsTheVerification(t *testing.T) {
 	if f.store.Restore(t.Context(), gap, archiver.archive, verifyQC) == nil {
 		t.Error("Restore accepted the damaged object")
 	}
-	if _, err := verifyLog(); !errors.Is(err, logstore.ErrUnavailable) {
+	if _, err := verifyLog(); !errors.Is(err, segment.ErrUnavailable) {
 		t.Fatalf("the holder's verification gave %v, expected ErrUnavailable", err)
 	}
 	require.NoError(t, f.store.Restore(t.Context(), gap, f.openPeer(), verifyQC))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -79,11 +80,11 @@ func (a *Archiver) selectNextPage(sealed, evicted []logstore.SealedSegment) []lo
 
 // compareListing makes a gap of each of the evicted segments whose object the archive
 // does not list, and returns those whose object has a version that is not verified.
-func (a *Archiver) compareListing(ctx context.Context, evicted []logstore.SealedSegment) (changed []logstore.SegmentRange, err error) {
+func (a *Archiver) compareListing(ctx context.Context, evicted []logstore.SealedSegment) (changed []segment.SegmentRange, err error) {
 	pageCount := len(evicted)/maxListedCount + 1
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(pageCount)*reachabilityTimeout)
 	defer cancel()
-	versions := make(map[logstore.SegmentRange]string)
+	versions := make(map[segment.SegmentRange]string)
 	if err := a.visitListed(ctx, evicted, func(object Object) { versions[object.SegmentRange] = object.Version }); err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func (a *Archiver) compareListing(ctx context.Context, evicted []logstore.Sealed
 }
 
 // verifyChangedObjects stops at a failed request. The order is random, so that no object blocks the others.
-func (a *Archiver) verifyChangedObjects(ctx context.Context, changed []logstore.SegmentRange) error {
+func (a *Archiver) verifyChangedObjects(ctx context.Context, changed []segment.SegmentRange) error {
 	if len(changed) == 0 {
 		return nil
 	}
@@ -113,7 +114,7 @@ func (a *Archiver) verifyChangedObjects(ctx context.Context, changed []logstore.
 }
 
 // listProbes returns those of evicted whose last request has failed, the oldest, the newest, and those whose turn it is.
-func (a *Archiver) listProbes(evicted []logstore.SealedSegment) []logstore.SegmentRange {
+func (a *Archiver) listProbes(evicted []logstore.SealedSegment) []segment.SegmentRange {
 	probes := a.store.ListFailedCopies()
 	addProbe := func(index int) {
 		if segment := evicted[index].SegmentRange; !slices.Contains(probes, segment) {
@@ -128,7 +129,7 @@ func (a *Archiver) listProbes(evicted []logstore.SealedSegment) []logstore.Segme
 	return probes
 }
 
-func (a *Archiver) probeObject(ctx context.Context, segment logstore.SegmentRange) error {
+func (a *Archiver) probeObject(ctx context.Context, segment segment.SegmentRange) error {
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
 	err := a.archive.checkFooter(ctx, segment)
@@ -140,11 +141,11 @@ func (a *Archiver) probeObject(ctx context.Context, segment logstore.SegmentRang
 	return err
 }
 
-func findOldestEvicted(store *logstore.Store) (logstore.SegmentRange, bool) {
+func findOldestEvicted(store *logstore.Store) (segment.SegmentRange, bool) {
 	for _, segment := range store.ListSealed() {
 		if segment.IsEvicted {
 			return segment.SegmentRange, true
 		}
 	}
-	return logstore.SegmentRange{}, false
+	return segment.SegmentRange{}, false
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -117,10 +118,10 @@ func TestCheckListsOnePageUnlessItFindsALoss(t *testing.T) {
 // openNewMember replaces the store with one that has only the last segments.
 func (f *fixture) openNewMember() {
 	height := f.store.ListSealed()[2].Start.BlockCount
-	var firstFrame *logstore.Frame
+	var firstFrame *segment.Frame
 	for data, err := range f.store.ReadFrames(f.t.Context(), height, height) {
 		require.NoError(f.t, err)
-		firstFrame = require.Value(logstore.ParseFrame(data))
+		firstFrame = require.Value(segment.ParseFrame(data))
 	}
 	f.fileSystem = memdisk.New(3)
 	f.store = f.openStore(f.fileSystem)

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	MinFreeBytes = 8 << 30
 )
 
-func (a *Archiver) isExpired(end logstore.Position) bool {
+func (a *Archiver) isExpired(end segment.Position) bool {
 	return a.HasRetention() && end.Time < a.store.Tip().Header.Time.Add(-a.config.Retention())
 }
 

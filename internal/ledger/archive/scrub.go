@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // scrubRetry is a scrub whose request failed. Its delay doubles with each attempt.
 type scrubRetry struct {
-	segment              logstore.SegmentRange
+	segment              segment.SegmentRange
 	firstFailedAt, dueAt time.Time
 }
 
@@ -61,13 +62,13 @@ func (a *Archiver) Scrub(ctx context.Context, now time.Time) error {
 	}
 	if isLocal := slices.Contains(segments, logstore.SealedSegment{SegmentRange: due.segment}); isLocal && !a.config.IsReadOnly {
 		a.damaged[due.segment.Start.BlockCount] = true // Synchronize repeats a failed upload
-		err = errors.Join(err, a.uploadSegment(ctx, due.segment, errors.Is(err, logstore.ErrDamaged)))
+		err = errors.Join(err, a.uploadSegment(ctx, due.segment, errors.Is(err, segment.ErrDamaged)))
 	}
 	return err
 }
 
 // verifyObject downloads the object of segment, and reports damage or a failed request to the store.
-func (a *Archiver) verifyObject(ctx context.Context, segment logstore.SegmentRange) error {
+func (a *Archiver) verifyObject(ctx context.Context, segment segment.SegmentRange) error {
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
 	var height uint64
@@ -88,7 +89,7 @@ func (a *Archiver) verifyObject(ctx context.Context, segment logstore.SegmentRan
 
 // hasVerifiedDigest reports whether object has the very bytes that an earlier verification accepted, which is much cheaper
 // to check. Otherwise the verification finds the cause.
-func (a *Archiver) hasVerifiedDigest(ctx context.Context, segment logstore.SegmentRange, object Object) bool {
+func (a *Archiver) hasVerifiedDigest(ctx context.Context, segment segment.SegmentRange, object Object) bool {
 	expected, found := a.store.FindCopyDigest(segment, object.Version)
 	if !found || object.SegmentRange != segment {
 		return false

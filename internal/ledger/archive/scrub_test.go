@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -85,7 +86,7 @@ func TestLostFrameStaysReportedUntilTheObjectIsRestored(t *testing.T) {
 	restoreFromArchive := func() error {
 		return f.store.Restore(t.Context(), f.store.Gaps()[0], f.archive, certificate.NewVerifier(f.Council).VerifyHeader)
 	}
-	if err := restoreFromArchive(); !errors.Is(err, logstore.ErrDamaged) || len(f.store.Gaps()) != 1 {
+	if err := restoreFromArchive(); !errors.Is(err, segment.ErrDamaged) || len(f.store.Gaps()) != 1 {
 		t.Fatalf("Restore gave %v and the gaps %v, expected ErrDamaged and one gap", err, f.store.Gaps())
 	}
 	f.alterObject(objectFaults["frame"]) // flips the bit back

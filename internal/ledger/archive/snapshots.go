@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 func getSnapshotObjectName(kept logstore.KeptSnapshot) string {
@@ -46,7 +47,7 @@ func (a *Archive) ReadSnapshot(ctx context.Context, firstIndex, endIndex uint64,
 		selected = &kept
 	}
 	if selected == nil {
-		return 0, nil, fmt.Errorf("the archive has no snapshot of the indexes [%d, %d): %w", firstIndex, endIndex, logstore.ErrUnavailable)
+		return 0, nil, fmt.Errorf("the archive has no snapshot of the indexes [%d, %d): %w", firstIndex, endIndex, segment.ErrUnavailable)
 	}
 	// The transport bounds the response to any request without a range.
 	var options minio.GetObjectOptions

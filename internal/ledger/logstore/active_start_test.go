@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -18,7 +19,7 @@ var testActivePath = filepath.Join(testDirectory, activeName)
 
 func removeLastSegment(t *testing.T, fileSystem *memdisk.Disk) {
 	t.Helper()
-	paths := listFiles(fileSystem, segmentExtension)
+	paths := listFiles(fileSystem, segment.Extension)
 	require.NoError(t, fileSystem.Remove(paths[len(paths)-1]))
 }
 
@@ -27,7 +28,7 @@ func TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment(t *testing.T) {
 	for logSize := 75; logSize < 200; logSize += 5 {
 		peer := f.open(f.grow(logSize, 3).newFilledDisk())
 		active := peer.view.Load().active
-		if active.isEmpty() {
+		if active.IsEmpty() {
 			continue
 		}
 		fileSystem := f.newFilledDisk()
@@ -41,7 +42,7 @@ func TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment(t *testing.T) {
 		for range 2 {
 			store = f.open(fileSystem)
 			f.requireTip(store)
-			for _, err := range store.ReadFrames(t.Context(), active.frames[0].end.BlockCount, f.Tip.Height) {
+			for _, err := range store.ReadFrames(t.Context(), active.Frames[0].End.BlockCount, f.Tip.Height) {
 				require.NoError(t, err)
 			}
 			f.requireNoWrongAnswer(store)
@@ -54,7 +55,7 @@ func TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment(t *testing.T) {
 func TestCrashDuringOpenAfterAGapLosesNoFrame(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(175, 3)
 	staleData := readFile(t, f.newDamagedDisk(100, 0), testActivePath)
-	staleHeight := f.open(f.newFilledDisk()).view.Load().active.frames[0].end.BlockCount
+	staleHeight := f.open(f.newFilledDisk()).view.Load().active.Frames[0].End.BlockCount
 	damaged := f.grow(230, 3).newFilledDisk()
 	removeLastSegment(t, damaged)
 	removeLastSegment(t, damaged)
@@ -107,7 +108,7 @@ func TestActiveFileOfAnEarlierSegmentIsNeverLost(t *testing.T) {
 	staleData := readFile(t, f.newDamagedDisk(100, 0), testActivePath)
 	for logSize := 190; logSize < 290; logSize += 7 {
 		intact := f.grow(logSize, 3).newFilledDisk()
-		peer, paths := f.open(intact.Clone(1)), listFiles(intact, segmentExtension)
+		peer, paths := f.open(intact.Clone(1)), listFiles(intact, segment.Extension)
 		for _, fault := range []string{"none", "previous segment missing", "no tail", "no tail or start", "unreadable"} {
 			name, fileSystem := fmt.Sprintf("%d entries, fault %q", logSize, fault), intact.Clone(1)
 			require.NoError(t, errors.Join(disk.WriteFileAtomically(fileSystem, testActivePath, staleData), fileSystem.Remove(paths[staleIndex])))
@@ -131,9 +132,9 @@ func TestActiveFileOfAnEarlierSegmentIsNeverLost(t *testing.T) {
 				require.NoError(t, store.Restore(t.Context(), gaps[0], peer, f.verifyQC))
 			}
 			kept := listKeptFrames(t, store, fileSystem)
-			for _, previous := range stale.frames[:len(stale.frames)-1] {
-				if !slices.Contains(kept, previous.end.BlockCount) {
-					t.Errorf("%s: no file holds the frame at height %d", name, previous.end.BlockCount)
+			for _, previous := range stale.Frames[:len(stale.Frames)-1] {
+				if !slices.Contains(kept, previous.End.BlockCount) {
+					t.Errorf("%s: no file holds the frame at height %d", name, previous.End.BlockCount)
 					break
 				}
 			}
@@ -150,17 +151,17 @@ func TestFrameOfAnotherSegmentWithinDamageIsCopiedOnce(t *testing.T) {
 	peer := f.open(fileSystem.Clone(1))
 	active, data := peer.view.Load().active, readFile(t, fileSystem, testActivePath)
 	embedded := readFrame(t, peer, active.Start.BlockCount-1).Encode()
-	clear(data[:active.frames[2].endOffset])
+	clear(data[:active.Frames[2].EndOffset])
 	copy(data[50:], embedded)
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, testActivePath, data))
 	removeLastSegment(t, fileSystem)
 	f.open(fileSystem)
 	store := f.open(fileSystem)
 	f.requireTip(store)
-	require.Value(fetchFrame(t.Context(), store, active.frames[2].end.BlockCount))
+	require.Value(fetchFrame(t.Context(), store, active.Frames[2].End.BlockCount))
 	require.NoError(t, f.restoreAll(store, peer))
 	f.requirePrefix(store)
-	if paths := listFiles(fileSystem, damagedName); len(paths) != 1 || !bytes.Equal(readFile(t, fileSystem, paths[0]), embedded) {
+	if paths := listFiles(fileSystem, DamagedName); len(paths) != 1 || !bytes.Equal(readFile(t, fileSystem, paths[0]), embedded) {
 		t.Errorf("the kept files are %v, expected one with the embedded frame", paths)
 	}
 }

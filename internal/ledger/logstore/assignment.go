@@ -3,6 +3,8 @@ package logstore
 import (
 	"errors"
 	"slices"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // ErrAssigned means that a segment must stay on the local disk.
@@ -21,13 +23,13 @@ type Assignment interface {
 func (s *Store) SetAssignment(assignment Assignment) { s.assignment.Store(&assignment) }
 
 // IsAssigned reports whether segment must be on the local disk.
-func (s *Store) IsAssigned(segment SegmentRange) bool {
+func (s *Store) IsAssigned(segment segment.SegmentRange) bool {
 	assignment := s.assignment.Load()
 	return assignment != nil && (*assignment).IsAssigned(segment.Start.BlockCount)
 }
 
 // CanEvict reports whether the assignment lets segment leave the local disk.
-func (s *Store) CanEvict(segment SegmentRange) bool {
+func (s *Store) CanEvict(segment segment.SegmentRange) bool {
 	assignment := s.assignment.Load()
 	return assignment == nil || (*assignment).CanEvict(segment.Start.BlockCount)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -17,7 +18,7 @@ type assignedHeights []uint64
 func (a assignedHeights) IsAssigned(firstHeight uint64) bool { return slices.Contains(a, firstHeight) }
 func (a assignedHeights) CanEvict(firstHeight uint64) bool   { return !a.IsAssigned(firstHeight) }
 
-func getSegmentPath(segment SegmentRange) string {
+func getSegmentPath(segment segment.SegmentRange) string {
 	return filepath.Join(testDirectory, segmentsDirectory, segment.FileName())
 }
 
@@ -74,10 +75,10 @@ func TestAssignedSegmentIsFetchedWithoutTheArchiveOrItsSuccessor(t *testing.T) {
 func TestVerifyLocalFailsUntilTheLogIsRepaired(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(420, 3)
 	peer := f.open(f.newFilledDisk())
-	segment := peer.ListSealed()[2].SegmentRange
+	segmentRange := peer.ListSealed()[2].SegmentRange
 	for name, openFaulty := range map[string]func(*memdisk.Disk) *Store{
 		"damaged frame": func(fileSystem *memdisk.Disk) *Store {
-			require.NoError(t, fileSystem.FlipBit(getSegmentPath(segment), 2000, 0))
+			require.NoError(t, fileSystem.FlipBit(getSegmentPath(segmentRange), 2000, 0))
 			return f.open(fileSystem)
 		},
 		"damaged active segment": func(fileSystem *memdisk.Disk) *Store {
@@ -86,19 +87,19 @@ func TestVerifyLocalFailsUntilTheLogIsRepaired(t *testing.T) {
 			return store
 		},
 		"missing segment": func(fileSystem *memdisk.Disk) *Store {
-			require.NoError(t, fileSystem.Remove(getSegmentPath(segment)))
+			require.NoError(t, fileSystem.Remove(getSegmentPath(segmentRange)))
 			return f.open(fileSystem)
 		},
 		"evicted assigned segment": func(fileSystem *memdisk.Disk) *Store {
 			store := f.open(fileSystem)
 			f.evictSegments(store, peer, 2)
-			store.SetAssignment(assignedHeights{segment.Start.BlockCount})
+			store.SetAssignment(assignedHeights{segmentRange.Start.BlockCount})
 			return store
 		},
 	} {
 		store := openFaulty(f.newFilledDisk())
 		for range 2 {
-			if _, err := store.VerifyLocal(t.Context(), 1, f.Tip.Height, skipThrottle); !errors.Is(err, ErrUnavailable) {
+			if _, err := store.VerifyLocal(t.Context(), 1, f.Tip.Height, skipThrottle); !errors.Is(err, segment.ErrUnavailable) {
 				t.Fatalf("%s: VerifyLocal = %v, expected ErrUnavailable", name, err)
 			}
 		}
@@ -118,7 +119,7 @@ func TestVerifyLocalNeedsNoUnassignedSegmentAndNoLaterBlock(t *testing.T) {
 	require.NoError(t, fileSystem.Remove(getSegmentPath(sealed[3].SegmentRange)))
 	store := f.open(fileSystem)
 	f.evictSegments(store, f.open(f.newFilledDisk()), 1)
-	store.ReportDamagedCopy(sealed[1].SegmentRange, sealed[1].Start.BlockCount, ErrUnavailable)
+	store.ReportDamagedCopy(sealed[1].SegmentRange, sealed[1].Start.BlockCount, segment.ErrUnavailable)
 	require.Equal(t, "hasEvicted", require.Value(store.VerifyLocal(t.Context(), 1, sealed[2].End.BlockCount-1, skipThrottle)), true)
 	if _, err := store.VerifyLocal(t.Context(), 1, f.Tip.Height+1, skipThrottle); !errors.Is(err, ErrOutOfRange) {
 		t.Errorf("VerifyLocal beyond the tip = %v, expected ErrOutOfRange", err)
@@ -150,9 +151,9 @@ func TestVerifyLocalResumesAfterARestart(t *testing.T) {
 	require.Equal(t, "the bytes read after damage to the progress", require.Value(verifyAfterRestart(2, totalCount)), totalCount)
 
 	// The crash loses the record of the damage, so the pass must find it again.
-	require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segmentExtension)[1], 2000, 0))
+	require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segment.Extension)[1], 2000, 0))
 	for range 2 {
-		if _, err := verifyAfterRestart(3, totalCount); !errors.Is(err, ErrUnavailable) {
+		if _, err := verifyAfterRestart(3, totalCount); !errors.Is(err, segment.ErrUnavailable) {
 			t.Fatalf("VerifyLocal with a damaged segment = %v, expected ErrUnavailable", err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -55,16 +56,16 @@ func TestFindCitationsScansSegmentsOfTheFirstRelease(t *testing.T) {
 	fileSystem := f.newFilledDisk()
 	store := f.open(fileSystem)
 	_, indexedStepCount := listCitations(t, store, cited, 0)
-	for _, segment := range store.ListSealed() {
-		var index memoryIndex
+	for _, sealedSegment := range store.ListSealed() {
+		var index segment.MemoryIndex
 		var file []byte
-		for data, err := range store.ReadFrames(t.Context(), segment.Start.BlockCount, segment.End.BlockCount-1) {
+		for data, err := range store.ReadFrames(t.Context(), sealedSegment.Start.BlockCount, sealedSegment.End.BlockCount-1) {
 			require.NoError(t, err)
-			index.add(require.Value(store.parseOwnFrame(data)), len(data))
+			index.Add(require.Value(store.parseOwnFrame(data)), len(data))
 			file = append(file, data...)
 		}
-		file = append(file, index.encodeWithRecords(nil)...)
-		require.NoError(t, disk.WriteFileAtomically(fileSystem, store.getPath(segmentsDirectory, segment.getLocalName()), file))
+		file = append(file, index.EncodeWithRecords(nil)...)
+		require.NoError(t, disk.WriteFileAtomically(fileSystem, store.getPath(segmentsDirectory, sealedSegment.getLocalName()), file))
 	}
 	if indexes, stepCount := listCitations(t, store, cited, 0); !slices.Equal(indexes, expected) || stepCount <= indexedStepCount {
 		t.Errorf("found %v in %d steps, expected %v in more than the %d steps with indexes", indexes, stepCount, expected, indexedStepCount)

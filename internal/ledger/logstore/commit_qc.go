@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // ReadCommitQC returns the stored commit QC of the block at height, or nil if
@@ -13,7 +14,7 @@ func (s *Store) ReadCommitQC(ctx context.Context, height uint64) (*certificate.Q
 		if err != nil {
 			return nil, err
 		}
-		frame, err := ParseFrame(data)
+		frame, err := segment.ParseFrame(data)
 		if err != nil {
 			return nil, err
 		}

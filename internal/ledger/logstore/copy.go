@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"log/slog"
@@ -17,7 +16,16 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
+)
+
+// A store and a copy use these file names.
+const (
+	// RestoreName holds a segment that fills a gap, until it is complete.
+	RestoreName = "restore.tmp"
+	// DamagedName starts the name of a file that is kept for its intact frames.
+	DamagedName = "damaged"
 )
 
 // CopyError reports a changed, missing or truncated file of a copy.
@@ -39,7 +47,7 @@ type Copy struct {
 	store  *Store
 	active disk.File
 	// end is where the frames in files end and the last frame starts.
-	end Position
+	end segment.Position
 	// gaps are the ranges before end that no file supplies, in order.
 	gaps []copyGap
 	// getUnsealedFrames searches the files at its first call. It is nil for a copy of the archive.
@@ -47,13 +55,13 @@ type Copy struct {
 }
 
 type copyGap struct {
-	SegmentRange
+	segment.SegmentRange
 	err *CopyError
 }
 
 // addGap moves c.end to end. name and cause describe why the blocks before it are missing.
-func (c *Copy) addGap(end Position, name string, cause error) {
-	c.gaps, c.end = append(c.gaps, copyGap{SegmentRange{c.end, end}, &CopyError{c.end.LogSize, name, cause}}), end
+func (c *Copy) addGap(end segment.Position, name string, cause error) {
+	c.gaps, c.end = append(c.gaps, copyGap{segment.SegmentRange{Start: c.end, End: end}, &CopyError{c.end.LogSize, name, cause}}), end
 }
 
 // copyFS opens the files of a Copy for reading. It keeps the active file open,
@@ -76,48 +84,65 @@ func (f *copyFS) OpenFile(path string, _ int) (disk.File, error) {
 }
 
 // ListSegmentFiles returns the segments in a directory, in order.
-func ListSegmentFiles(directory string) (segments []SegmentRange, err error) {
+func ListSegmentFiles(directory string) (segments []segment.SegmentRange, err error) {
+	sealed, err := listSealedFiles(directory)
+	for _, listed := range sealed {
+		if !listed.IsEvicted {
+			segments = append(segments, listed.SegmentRange)
+		}
+	}
+	return segments, err
+}
+
+// listSealedFiles is ListSegmentFiles, and includes the evicted segments of a member, of which the directory has only the index.
+func listSealedFiles(directory string) (sealed []SealedSegment, err error) {
 	names, err := disk.OS{}.List(directory)
-	for _, name := range names {
-		if segment, isSegment := ParseSegmentName(name); isSegment {
-			segments = append(segments, segment)
+	for _, name := range names { // an index precedes the segment with its name
+		if segmentRange, isIndex := segment.ParseRangeName(name, segment.IndexExtension); isIndex {
+			sealed = append(sealed, SealedSegment{SegmentRange: segmentRange, IsEvicted: true})
+		} else if segmentRange, isSegment := segment.ParseSegmentName(name); isSegment {
+			if last := len(sealed) - 1; last >= 0 && sealed[last].SegmentRange == segmentRange {
+				sealed = sealed[:last]
+			}
+			sealed = append(sealed, SealedSegment{SegmentRange: segmentRange})
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return segments, err
+	return sealed, err
 }
 
 // openSegments returns a copy of the sealed segments up to the first that overlaps
 // another, and the error that describes that overlap, if there is one.
-func openSegments(fileSystem *copyFS, councilID Hash, layout Layout) (result *Copy, overlap, err error) {
-	segments, err := ListSegmentFiles(fileSystem.segmentsPath)
+func openSegments(fileSystem *copyFS, councilID segment.Hash, layout segment.Layout) (result *Copy, overlap, err error) {
+	segments, err := listSealedFiles(fileSystem.segmentsPath)
 	if err != nil {
 		return nil, nil, err
 	}
-	store := &Store{fileSystem: fileSystem, layout: cmp.Or(layout, DefaultLayout), logger: slog.New(slog.DiscardHandler), damaged: make(map[uint64]damage)}
+	store := &Store{fileSystem: fileSystem, layout: cmp.Or(layout, segment.DefaultLayout), logger: slog.New(slog.DiscardHandler), damaged: make(map[uint64]damage)}
 	store.genesis.CouncilID = councilID
-	store.cache, _ = lru.New[Hash, *Frame](cachedFrameCount) // the size is positive
+	store.cache, _ = lru.New[segment.Hash, *segment.Frame](cachedFrameCount) // the size is positive
 	result, current := &Copy{store: store, active: fileSystem.active}, new(view)
-	for _, segment := range segments {
-		if segment.Start != result.end {
-			cause := fmt.Errorf("%w: no segment starts at height %d", ErrDamaged, result.end.BlockCount)
-			if segment.Start.BlockCount <= result.end.BlockCount || segment.Start.LogSize < result.end.LogSize {
+	for _, sealed := range segments {
+		segmentRange := sealed.SegmentRange
+		if segmentRange.Start != result.end {
+			cause := fmt.Errorf("%w: no segment starts at height %d", segment.ErrDamaged, result.end.BlockCount)
+			if segmentRange.Start.BlockCount <= result.end.BlockCount || segmentRange.Start.LogSize < result.end.LogSize {
 				overlap = &CopyError{result.end.LogSize, fileSystem.segmentsPath, cause}
 				break
 			}
-			result.addGap(segment.Start, fileSystem.segmentsPath, cause)
+			result.addGap(segmentRange.Start, fileSystem.segmentsPath, cause)
 		}
-		current.sealed, result.end = append(current.sealed, SealedSegment{SegmentRange: segment}), segment.End
+		current.sealed, result.end = append(current.sealed, sealed), segmentRange.End
 	}
 	store.view.Store(current)
 	return result, overlap, nil
 }
 
 // OpenArchiveCopy opens a directory of sealed segments. It ends at their last frame with a QC.
-func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
-	result, overlap, err := openSegments(&copyFS{segmentsPath: directory}, councilID, Layout{})
+func OpenArchiveCopy(directory string, councilID segment.Hash) (*Copy, error) {
+	result, overlap, err := openSegments(&copyFS{segmentsPath: directory}, councilID, segment.Layout{})
 	if err := cmp.Or(err, overlap); err != nil {
 		return nil, err
 	}
@@ -125,8 +150,8 @@ func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
 	defer reader.close()
 	for result.end.BlockCount > 1 {
 		height := result.end.BlockCount - 1
-		location, err := reader.locateFrame(newHeightTarget(height))
-		var last *Frame
+		location, err := reader.locateFrame(segment.NewHeightTarget(height))
+		var last *segment.Frame
 		if err == nil {
 			last, _, err = reader.readParsed(location)
 		}
@@ -149,7 +174,7 @@ func GetSealsPath(directory string) string { return filepath.Join(directory, sea
 
 // OpenCopy opens the directory of a CopyWriter or a Store, whose log ends with the frame tail.
 // If tail is nil, the error is a *CopyError that says where the files end.
-func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame, verifyQC VerifyQCFunc) (*Copy, error) {
+func OpenCopy(directory string, councilID segment.Hash, layout segment.Layout, tail *segment.Frame, verifyQC segment.VerifyQCFunc) (*Copy, error) {
 	// The active file is opened first, so a segment that is sealed meanwhile is listed.
 	activePath := filepath.Join(directory, activeName)
 	active, err := disk.OS{}.OpenFile(activePath, os.O_RDONLY)
@@ -174,8 +199,8 @@ func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame, veri
 	return result, nil
 }
 
-func (c *Copy) scanUpTo(tail *Frame, overlap error, activePath string, verifyQC VerifyQCFunc) error {
-	cause := fmt.Errorf("%w: it is missing", ErrDamaged)
+func (c *Copy) scanUpTo(tail *segment.Frame, overlap error, activePath string, verifyQC segment.VerifyQCFunc) error {
+	cause := fmt.Errorf("%w: it is missing", segment.ErrDamaged)
 	isBeforeTail := func() bool { return tail == nil || c.end.BlockCount < tail.FirstHeight() }
 	if overlap != nil && isBeforeTail() {
 		return overlap
@@ -194,28 +219,33 @@ func (c *Copy) scanUpTo(tail *Frame, overlap error, activePath string, verifyQC 
 }
 
 // indexActive adds the intact frames of the active file, and returns the reason for which its valid prefix ends.
-func (c *Copy) indexActive(tail *Frame, activePath string, verifyQC VerifyQCFunc) (stopReason error) {
+func (c *Copy) indexActive(tail *segment.Frame, activePath string, verifyQC segment.VerifyQCFunc) (stopReason error) {
 	store := c.store
 	scan, err := store.scanActive(c.end, nil)
-	if err == nil && tail != nil && store.writer.index.End.BlockCount < tail.FirstHeight() {
+	if err == nil && tail != nil && store.writer.Index.End.BlockCount < tail.FirstHeight() {
 		err = store.scanAfterDamage(&scan, c.end, tail, verifyQC)
 	}
-	if index := store.writer.index; !index.isEmpty() {
+	if index := store.writer.Index; !index.IsEmpty() {
 		if index.Start != c.end {
-			c.addGap(index.Start, activePath, fmt.Errorf("%w: the segment before it, from height %d, is missing", ErrDamaged, c.end.BlockCount))
+			c.addGap(index.Start, activePath, fmt.Errorf("%w: the segment before it, from height %d, is missing", segment.ErrDamaged, c.end.BlockCount))
 		}
 		store.updateView(func(v *view) { v.active = index })
 		c.end = index.End
 	}
-	return cmp.Or(err, scan.stopReason, fmt.Errorf("%w: its frames do not follow each other", ErrDamaged))
+	return cmp.Or(err, scan.stopReason, fmt.Errorf("%w: its frames do not follow each other", segment.ErrDamaged))
 }
 
-func (c *Copy) setLast(last *Frame, name string) error {
-	if err := last.buildIndex(); err != nil {
+func (c *Copy) setLast(last *segment.Frame, name string) error {
+	if err := last.BuildIndex(); err != nil {
 		return &CopyError{last.FirstIndex(), name, err}
 	}
 	c.store.updateView(func(v *view) { v.open = last })
 	return nil
+}
+
+// SetArchive is Store.SetArchive, for the segments that a member has evicted.
+func (c *Copy) SetArchive(archive Source, verifyQC segment.VerifyQCFunc) {
+	c.store.SetArchive(archive, verifyQC)
 }
 
 // Close releases the copy's file.
@@ -226,15 +256,15 @@ func (c *Copy) Close() {
 }
 
 // GetFirstPosition returns the position before the first segment that the copy holds.
-func (c *Copy) GetFirstPosition() Position {
+func (c *Copy) GetFirstPosition() segment.Position {
 	if len(c.gaps) > 0 && c.gaps[0].Start.BlockCount == 0 {
 		return c.gaps[0].End
 	}
-	return Position{}
+	return segment.Position{}
 }
 
 // LastFrame returns the frame with which the copy ends. It has a QC.
-func (c *Copy) LastFrame() *Frame { return c.store.view.Load().open }
+func (c *Copy) LastFrame() *segment.Frame { return c.store.view.Load().open }
 
 // ReadFrames is Store.ReadFrames. It reports damage as a *CopyError.
 func (c *Copy) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
@@ -257,14 +287,14 @@ func (c *Copy) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) i
 }
 
 // ReadHashes is Store.ReadHashes. It reports damage as a *CopyError.
-func (c *Copy) ReadHashes(level int, start, end uint64) ([]Hash, error) {
+func (c *Copy) ReadHashes(level int, start, end uint64) ([]segment.Hash, error) {
 	hashes, cause := c.store.ReadHashes(level, start, end)
 	for _, gap := range c.gaps {
-		if errors.Is(cause, ErrUnavailable) && merkle.LastLeaf(level, start) < gap.End.LogSize {
+		if errors.Is(cause, segment.ErrUnavailable) && merkle.LastLeaf(level, start) < gap.End.LogSize {
 			return nil, gap.err
 		}
 	}
-	if !errors.Is(cause, ErrDamaged) {
+	if !errors.Is(cause, segment.ErrDamaged) {
 		return hashes, cause
 	}
 	for _, gap := range slices.Backward(c.store.Gaps()) {
@@ -275,7 +305,7 @@ func (c *Copy) ReadHashes(level int, start, end uint64) ([]Hash, error) {
 			if err != nil {
 				return nil, err
 			}
-			if frame, err := ParseFrame(data); err == nil && frame.VerifyEntries() != nil {
+			if frame, err := segment.ParseFrame(data); err == nil && frame.VerifyEntries() != nil {
 				return nil, c.describeDamage(frame.FirstHeight(), cause)
 			}
 		}
@@ -284,29 +314,29 @@ func (c *Copy) ReadHashes(level int, start, end uint64) ([]Hash, error) {
 	return nil, cause
 }
 
-// VerifyIndexes checks the index of every sealed segment with a block in [firstHeight, endHeight).
+// VerifyIndexes checks the index of every sealed segment with a block in [FirstHeight, endHeight).
 // It returns the height at which the last of them ends, or 0.
 func (c *Copy) VerifyIndexes(ctx context.Context, firstHeight, endHeight uint64) (verifiedHeight uint64, _ error) {
 	reader := c.store.newCursor(ctx)
 	defer reader.close()
-	for _, segment := range c.store.ListSealed() {
-		if segment.End.BlockCount <= firstHeight || segment.Start.BlockCount >= endHeight {
+	for _, sealedSegment := range c.store.ListSealed() {
+		if sealedSegment.End.BlockCount <= firstHeight || sealedSegment.Start.BlockCount >= endHeight {
 			continue
 		}
-		err := reader.seek(newHeightTarget(segment.Start.BlockCount))
+		err := reader.seek(segment.NewHeightTarget(sealedSegment.Start.BlockCount))
 		if err == nil {
 			err = reader.segment.VerifyIndex()
 		}
 		if err != nil {
-			return 0, &CopyError{segment.Start.LogSize, segment.FileName(), err}
+			return 0, &CopyError{sealedSegment.Start.LogSize, sealedSegment.FileName(), err}
 		}
-		verifiedHeight = segment.End.BlockCount
+		verifiedHeight = sealedSegment.End.BlockCount
 	}
 	return verifiedHeight, ctx.Err()
 }
 
 func (c *Copy) getFileName(height uint64) string {
-	if segment, isSealed := c.store.view.Load().findSealed(newHeightTarget(height)); isSealed {
+	if segment, isSealed := c.store.view.Load().findSealed(segment.NewHeightTarget(height)); isSealed {
 		return segment.FileName()
 	}
 	return activeName
@@ -315,32 +345,32 @@ func (c *Copy) getFileName(height uint64) string {
 // describeDamage finds where the frame that holds height starts, or else its file.
 func (c *Copy) describeDamage(height uint64, cause error) error {
 	for _, gap := range c.gaps {
-		if errors.Is(cause, ErrUnavailable) && height < gap.End.BlockCount {
+		if errors.Is(cause, segment.ErrUnavailable) && height < gap.End.BlockCount {
 			return gap.err
 		}
 	}
-	if !errors.Is(cause, ErrDamaged) {
+	if !errors.Is(cause, segment.ErrDamaged) {
 		return cause
 	}
-	segment, _ := c.store.view.Load().findWritten(newHeightTarget(height))
-	damage := &CopyError{segment.Start.LogSize, c.getFileName(height), cause}
+	segmentRange, _ := c.store.view.Load().findWritten(segment.NewHeightTarget(height))
+	damage := &CopyError{segmentRange.Start.LogSize, c.getFileName(height), cause}
 	reader := c.store.newCursor(context.Background())
 	defer reader.close()
-	if err := reader.seek(newHeightTarget(height)); err != nil {
+	if err := reader.seek(segment.NewHeightTarget(height)); err != nil {
 		return damage
 	}
-	for i := range reader.segment.index.countFrames() {
-		record, err := reader.segment.index.readFrameRecord(i)
-		if err != nil || record.end.BlockCount > height {
+	for i := range reader.segment.Index.CountFrames() {
+		record, err := reader.segment.Index.ReadFrameRecord(i)
+		if err != nil || record.End.BlockCount > height {
 			break
 		}
-		damage.Index = record.end.LogSize
+		damage.Index = record.End.LogSize
 	}
 	return damage
 }
 
-// newFileReader returns a reader of all of file.
-func newFileReader(file disk.File) (*io.SectionReader, error) {
-	size, err := file.Size()
-	return io.NewSectionReader(file, 0, size), err
-}
+// GetSegmentsPath returns the directory of the sealed segments of the copy in directory.
+func GetSegmentsPath(directory string) string { return filepath.Join(directory, segmentsDirectory) }
+
+// GetActivePath returns the active file of the copy in directory.
+func GetActivePath(directory string) string { return filepath.Join(directory, activeName) }

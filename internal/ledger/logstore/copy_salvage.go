@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // IntactFrames is in order of height. The longest version of a frame is its last.
@@ -50,12 +51,12 @@ func (f *IntactFrame) ReadEncoded() ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }() // nothing is written
-	return ReadFrame(io.NewSectionReader(file, f.Offset, MaxFrameSize))
+	return segment.ReadFrame(io.NewSectionReader(file, f.Offset, segment.MaxFrameSize))
 }
 
 // readParsed returns the frame and its encoding, or nil if its file has changed since the search.
-func (f *IntactFrame) readParsed() (*Frame, []byte) {
-	var frame Frame
+func (f *IntactFrame) readParsed() (*segment.Frame, []byte) {
+	var frame segment.Frame
 	data, err := f.ReadEncoded()
 	if err != nil || frame.Parse(data) != nil || frame.FirstHeight() != f.FirstHeight || frame.Last.Height != f.LastHeight {
 		return nil, nil
@@ -68,7 +69,7 @@ func findUnsealedFrames(directory string) IntactFrames {
 	var paths []string
 	names, _ := disk.OS{}.List(directory) // the caller reports the frame that it lacks
 	for _, name := range names {
-		if _, isPartial := parsePartialName(name); isPartial || name == activeName || strings.HasPrefix(name, damagedName) || strings.HasPrefix(name, unreadableTailPrefix) {
+		if _, isPartial := parsePartialName(name); isPartial || name == activeName || strings.HasPrefix(name, DamagedName) || strings.HasPrefix(name, unreadableTailPrefix) {
 			paths = append(paths, filepath.Join(directory, name))
 		}
 	}
@@ -76,7 +77,7 @@ func findUnsealedFrames(directory string) IntactFrames {
 }
 
 // readOrSalvage is cursor.readForTransfer. If the segments lack height, it looks for another copy of that frame.
-func (c *Copy) readOrSalvage(reader *cursor, height uint64) ([]byte, Position, error) {
+func (c *Copy) readOrSalvage(reader *cursor, height uint64) ([]byte, segment.Position, error) {
 	data, end, err := reader.readForTransfer(c.store.view.Load(), height)
 	if !IsMissing(err) || c.getUnsealedFrames == nil {
 		return data, end, err
@@ -90,7 +91,7 @@ func (c *Copy) readOrSalvage(reader *cursor, height uint64) ([]byte, Position, e
 }
 
 // FindLastCertifiedFrame returns the frame with which the log in directory ends if its tail is lost, or nil.
-func FindLastCertifiedFrame(directory string, councilID Hash, verifyQC VerifyQCFunc) (last *Frame) {
+func FindLastCertifiedFrame(directory string, councilID segment.Hash, verifyQC segment.VerifyQCFunc) (last *segment.Frame) {
 	if sealed, err := OpenArchiveCopy(GetSegmentsPath(directory), councilID); err == nil {
 		last = sealed.LastFrame()
 		sealed.Close()
@@ -107,4 +108,31 @@ func FindLastCertifiedFrame(directory string, councilID Hash, verifyQC VerifyQCF
 		}
 	}
 	return last
+}
+
+// IntactFrame locates a frame that is consistent with itself. It need not be authentic.
+type IntactFrame struct {
+	Path                    string
+	Offset                  int64
+	FirstHeight, LastHeight uint64
+}
+
+// FindIntactFrames searches the damaged file at path.
+func FindIntactFrames(path string) (frames []IntactFrame, err error) {
+	file, err := disk.OS{}.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // nothing is written
+	search := frameSearch{file: file, readFrameAt: func(file io.ReaderAt, offset int64) (*segment.Frame, []byte) {
+		return readConsistentFrame(file, offset, segment.ParseFrame)
+	}}
+	search.size, err = file.Size()
+	if err != nil {
+		return nil, err
+	}
+	for frame, offset := search.findFrame(); frame != nil; frame, offset = search.findFrame() {
+		frames = append(frames, IntactFrame{path, offset, frame.FirstHeight(), frame.Last.Height})
+	}
+	return frames, segment.CheckReadable(search.readError)
 }

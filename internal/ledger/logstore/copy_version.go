@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // verifiedCopy describes the last copy of a segment that VerifyCopy accepted.
 type verifiedCopy struct {
 	version string
-	digest  Hash
+	digest  segment.Hash
 }
 
 type copyVersions struct {
@@ -34,24 +35,24 @@ type copyVersions struct {
 }
 
 // NeedsCopyVerification reports whether the archive's copy of segment is neither verified in this version nor part of a damaged Gap.
-func (s *Store) NeedsCopyVerification(segment SegmentRange, version string) bool {
+func (s *Store) NeedsCopyVerification(segment segment.SegmentRange, version string) bool {
 	return !s.isDamaged(segment) && s.getVerifiedCopy(segment).version != version
 }
 
 // FindCopyDigest returns the SHA-256 that the archive's copy of segment had when VerifyCopy accepted this version.
-func (s *Store) FindCopyDigest(segment SegmentRange, version string) (digest Hash, found bool) {
-	verified := s.getVerifiedCopy(segment)
-	return verified.digest, verified.version == version && verified.digest != Hash{}
+func (s *Store) FindCopyDigest(segmentRange segment.SegmentRange, version string) (digest segment.Hash, found bool) {
+	verified := s.getVerifiedCopy(segmentRange)
+	return verified.digest, verified.version == version && verified.digest != segment.Hash{}
 }
 
-func (s *Store) getVerifiedCopy(segment SegmentRange) verifiedCopy {
+func (s *Store) getVerifiedCopy(segment segment.SegmentRange) verifiedCopy {
 	s.verifiedCopies.mutex.Lock()
 	defer s.verifiedCopies.mutex.Unlock()
 	return s.verifiedCopies.byFirstHeight[segment.Start.BlockCount]
 }
 
 // storeVerifiedCopy only logs a failed write, since a full disk must not prevent an eviction.
-func (s *Store) storeVerifiedCopy(segment SegmentRange, verified verifiedCopy) {
+func (s *Store) storeVerifiedCopy(segment segment.SegmentRange, verified verifiedCopy) {
 	copies, firstHeight := &s.verifiedCopies, segment.Start.BlockCount
 	copies.mutex.Lock()
 	defer copies.mutex.Unlock()
@@ -108,7 +109,7 @@ func (s *Store) loadCopyVersions() {
 			continue
 		}
 		if verified.digest.UnmarshalText([]byte(digest)) != nil {
-			verified.digest = Hash{}
+			verified.digest = segment.Hash{}
 		}
 		s.verifiedCopies.byFirstHeight[firstHeight] = verified
 	}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -45,7 +46,7 @@ func (f *fixture) requireRecovery(fileSystem *memdisk.Disk, durableHeight uint64
 }
 
 func TestCrashAtEveryOperationKeepsDurableBlocks(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: 2, SegmentBits: 4}, 7).grow(70, 3)
+	f := newFixture(t, segment.Layout{FrameBits: 2, SegmentBits: 4}, 7).grow(70, 3)
 	if f.Tip.Epoch < 2 {
 		f.addBlock(1)
 		f.certify(true)
@@ -66,7 +67,7 @@ func TestCrashAtEveryOperationKeepsDurableBlocks(t *testing.T) {
 }
 
 func TestRepeatedCrashesIncludingDuringRecovery(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: 2, SegmentBits: 4}, 1).grow(150, 3)
+	f := newFixture(t, segment.Layout{FrameBits: 2, SegmentBits: 4}, 1).grow(150, 3)
 	for seed := range uint64(300) {
 		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), memdisk.New(seed)
 		for durableHeight := uint64(0); durableHeight < f.Tip.Height; {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
@@ -19,7 +20,7 @@ type cursor struct {
 	ctx   context.Context
 	gate  ArchiveGate
 
-	segment   *Segment
+	segment   *segment.Segment
 	file      disk.File
 	isEvicted bool
 	// buffer holds the last frame that was read from file.
@@ -40,8 +41,8 @@ func (c *cursor) close() {
 }
 
 // seek opens the sealed or active segment that holds block.
-func (c *cursor) seek(block target) error {
-	if c.segment != nil && block.isWithin(c.segment.Start, c.segment.End) {
+func (c *cursor) seek(block segment.Target) error {
+	if c.segment != nil && block.IsWithin(c.segment.Start, c.segment.End) {
 		return nil
 	}
 	c.close()
@@ -49,17 +50,17 @@ func (c *cursor) seek(block target) error {
 	store.renameMutex.RLock()
 	defer store.renameMutex.RUnlock()
 	current := store.view.Load()
-	if active := &current.active; block.isWithin(active.Start, active.End) {
+	if active := &current.active; block.IsWithin(active.Start, active.End) {
 		err := c.openFile(store.getPath(activeName))
 		if err == nil {
-			c.segment, c.isEvicted = &Segment{SegmentRange: active.SegmentRange, data: c.file, index: active}, false
+			c.segment, c.isEvicted = &segment.Segment{SegmentRange: active.SegmentRange, Data: c.file, Index: active}, false
 		}
 		return store.reportDamage(active.SegmentRange, err)
 	}
 	if sealed, found := current.findSealed(block); found {
 		return store.reportDamage(sealed.SegmentRange, c.openSealed(sealed))
 	}
-	if !block.isBefore(current.open.End()) {
+	if !block.IsBefore(current.open.End()) {
 		return fmt.Errorf("%s: %w", block, ErrOutOfRange)
 	}
 	return current.explainAbsence(block)
@@ -68,7 +69,7 @@ func (c *cursor) seek(block target) error {
 func (c *cursor) openFile(path string) error {
 	file, err := c.store.fileSystem.OpenFile(path, os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) || disk.IsPersistentFailure(err) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		return fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	}
 	if err == nil {
 		c.file = file
@@ -85,7 +86,7 @@ func (c *cursor) openSealed(sealed SealedSegment) error {
 		return err
 	}
 	c.isEvicted = sealed.IsEvicted
-	c.segment, err = OpenSegment(c.file, size, sealed.SegmentRange)
+	c.segment, err = segment.OpenSegment(c.file, size, sealed.SegmentRange)
 	return err
 }
 
@@ -94,18 +95,18 @@ func (c *cursor) reportDamage(err error) error {
 	return c.store.reportDamage(c.segment.SegmentRange, err)
 }
 
-func (c *cursor) locateFrame(block target) (frameLocation, error) {
+func (c *cursor) locateFrame(block segment.Target) (segment.FrameLocation, error) {
 	if err := c.seek(block); err != nil {
-		return frameLocation{}, err
+		return segment.FrameLocation{}, err
 	}
-	location, err := c.segment.locateFrame(block)
+	location, err := c.segment.LocateFrame(block)
 	return location, c.reportDamage(err)
 }
 
-// readEncoded returns the frame at a location in the open segment. The next call overwrites it.
-func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
+// ReadEncoded returns the frame at a location in the open segment. The next call overwrites it.
+func (c *cursor) readEncoded(location segment.FrameLocation) ([]byte, error) {
 	if !c.isEvicted {
-		data, err := c.segment.readEncoded(location, c.buffer)
+		data, err := c.segment.ReadEncoded(location, c.buffer)
 		c.buffer = data
 		return data, c.reportDamage(err)
 	}
@@ -113,30 +114,30 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 }
 
 // verifyExpectedFrame authenticates untrusted data against a local index record.
-func verifyExpectedFrame(data []byte, record frameRecord, verifyQC VerifyQCFunc) error {
-	frame, err := parseExpectedFrame(data, record)
+func verifyExpectedFrame(data []byte, record segment.FrameRecord, verifyQC segment.VerifyQCFunc) error {
+	frame, err := segment.ParseExpectedFrame(data, record)
 	if err != nil {
 		return err
 	}
 	// A replay from genesis reads frames before it has learned their membership.
-	if err := verifyFetchedFrame(frame, verifyQC); !errors.Is(err, certificate.ErrUnknownMembership) {
+	if err := segment.VerifyFetchedFrame(frame, verifyQC); !errors.Is(err, certificate.ErrUnknownMembership) {
 		return err
 	}
 	return nil
 }
 
-// readParsed is readEncoded that also parses the frame.
-func (c *cursor) readParsed(location frameLocation) (*Frame, []byte, error) {
+// readParsed is ReadEncoded that also parses the frame.
+func (c *cursor) readParsed(location segment.FrameLocation) (*segment.Frame, []byte, error) {
 	data, err := c.readEncoded(location)
 	if err != nil {
 		return nil, nil, err
 	}
-	frame, err := parseExpectedFrame(data, location.frameRecord)
+	frame, err := segment.ParseExpectedFrame(data, location.FrameRecord)
 	return frame, data, c.reportDamage(err)
 }
 
 // loadFrame returns the frame that holds block, with its nodes.
-func (c *cursor) loadFrame(block target) (*Frame, error) {
+func (c *cursor) loadFrame(block segment.Target) (*segment.Frame, error) {
 	if frame := c.store.view.Load().findFrame(block); frame != nil {
 		return frame, nil
 	}
@@ -144,7 +145,7 @@ func (c *cursor) loadFrame(block target) (*Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if frame, found := c.store.cache.Get(location.lastHash); found {
+	if frame, found := c.store.cache.Get(location.LastHash); found {
 		return frame, nil
 	}
 	frame, _, err := c.readParsed(location)
@@ -154,21 +155,21 @@ func (c *cursor) loadFrame(block target) (*Frame, error) {
 	if err := c.reportDamage(frame.VerifyEntries()); err != nil {
 		return nil, err
 	}
-	c.store.cache.Add(location.lastHash, frame)
+	c.store.cache.Add(location.LastHash, frame)
 	return frame, nil
 }
 
-func (s *Store) loadFrame(block target) (*Frame, error) {
+func (s *Store) loadFrame(block segment.Target) (*segment.Frame, error) {
 	reader := s.newCursor(context.Background())
 	defer reader.close()
 	return reader.loadFrame(block)
 }
 
-// readStoredNode reads a node at or above tileHeight from a segment's index.
-func (c *cursor) readStoredNode(level int, index uint64) (Hash, error) {
-	if err := c.seek(newIndexTarget(merkle.LastLeaf(level, index))); err != nil {
-		return Hash{}, err
+// readStoredNode reads a node at or above TileHeight from a segment's index.
+func (c *cursor) readStoredNode(level int, index uint64) (segment.Hash, error) {
+	if err := c.seek(segment.NewIndexTarget(merkle.LastLeaf(level, index))); err != nil {
+		return segment.Hash{}, err
 	}
-	hash, err := c.segment.index.readNode(merkle.NodeOrdinal(level-tileHeight, index) - countStoredNodes(c.segment.Start.LogSize))
+	hash, err := c.segment.Index.ReadNode(merkle.NodeOrdinal(level-segment.TileHeight, index) - segment.CountStoredNodes(c.segment.Start.LogSize))
 	return hash, c.reportDamage(err)
 }

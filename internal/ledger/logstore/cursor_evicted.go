@@ -2,23 +2,29 @@ package logstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // maxRangeReadCount consecutive frames, as many as a proof needs, are each fetched by their offsets. A longer run is one stream.
 const maxRangeReadCount = 2
 
+// ErrNoArchive accompanies segment.ErrUnavailable for a frame that only the archive has.
+var ErrNoArchive = errors.New("evicted and no archive is configured")
+
 // RangeSource is an archive that also serves a part of a segment's file with one request.
 type RangeSource interface {
-	// ReadRange returns the bytes [offset, endOffset). IsMissing is true of the error if the file lacks them.
-	ReadRange(ctx context.Context, segment SegmentRange, offset, endOffset int64) ([]byte, error)
+	// ReadRange returns the bytes [offset, EndOffset). IsMissing is true of the error if the file lacks them.
+	ReadRange(ctx context.Context, segment segment.SegmentRange, offset, endOffset int64) ([]byte, error)
 }
 
 // readEvicted returns the verified frame at a location in the open, evicted segment.
-func (c *cursor) readEvicted(location frameLocation) (data []byte, err error) {
-	height := location.firstHeight
+func (c *cursor) readEvicted(location segment.FrameLocation) (data []byte, err error) {
+	height := location.FirstHeight
 	if c.store.Archive() == nil {
-		return nil, fmt.Errorf("height %d is evicted and no archive is configured: %w", height, ErrUnavailable)
+		return nil, fmt.Errorf("height %d is %w: %w", height, ErrNoArchive, segment.ErrUnavailable)
 	}
 	if height != c.evicted.nextHeight {
 		c.runLength = 0
@@ -33,7 +39,7 @@ func (c *cursor) readEvicted(location frameLocation) (data []byte, err error) {
 			return gateErr
 		}
 		if err == nil {
-			err = verifyExpectedFrame(data, location.frameRecord, archive.verifyQC)
+			err = verifyExpectedFrame(data, location.FrameRecord, archive.verifyQC)
 		}
 		return nil
 	}
@@ -54,14 +60,14 @@ func (c *cursor) readEvicted(location frameLocation) (data []byte, err error) {
 	if err != nil {
 		return nil, c.reportArchiveFailure(height, err)
 	}
-	c.evicted.nextHeight = location.end.BlockCount
+	c.evicted.nextHeight = location.End.BlockCount
 	return data, nil
 }
 
-func (c *cursor) readRange(source RangeSource, location frameLocation) ([]byte, error) {
+func (c *cursor) readRange(source RangeSource, location segment.FrameLocation) ([]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(c.ctx, archiveTimeout, errArchiveTimeout)
 	defer cancel()
-	data, err := source.ReadRange(ctx, c.segment.SegmentRange, location.offset, location.endOffset)
+	data, err := source.ReadRange(ctx, c.segment.SegmentRange, location.Offset, location.EndOffset)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -72,7 +78,7 @@ func (c *cursor) readRange(source RangeSource, location frameLocation) ([]byte, 
 func (c *cursor) reportArchiveFailure(height uint64, cause error) error {
 	sentinel := ErrArchiveFailed
 	if IsMissing(cause) {
-		sentinel = ErrUnavailable
+		sentinel = segment.ErrUnavailable
 		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, cause)
 	} else {
 		c.store.SetCopyFailed(c.segment.SegmentRange, true)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -51,9 +52,9 @@ func (s *Store) loadDamage() {
 			continue
 		}
 		s.storedDamage[firstHeight] = stored
-		segment, found := s.view.Load().findWritten(newHeightTarget(firstHeight))
-		if found && segment.Start.BlockCount == firstHeight && (!stored.isInArchive || newHeightTarget(stored.height).isWithin(segment.Start, segment.End)) {
-			s.recordDamage(segment, stored, errors.New("the damage was found before the last restart"))
+		segmentRange, found := s.view.Load().findWritten(segment.NewHeightTarget(firstHeight))
+		if found && segmentRange.Start.BlockCount == firstHeight && (!stored.isInArchive || segment.NewHeightTarget(stored.height).IsWithin(segmentRange.Start, segmentRange.End)) {
+			s.recordDamage(segmentRange, stored, errors.New("the damage was found before the last restart"))
 		}
 	}
 }

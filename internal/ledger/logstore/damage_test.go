@@ -3,10 +3,12 @@ package logstore
 import (
 	"bytes"
 	"errors"
+	"io"
 	"path/filepath"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -21,7 +23,7 @@ func (f *fixture) requireNoWrongAnswer(store *Store) {
 	}
 	for data, err := range store.ReadFrames(f.t.Context(), 0, f.Tip.Height) {
 		if !IsMissing(err) {
-			_, parseError := ParseFrame(data)
+			_, parseError := segment.ParseFrame(data)
 			require.NoError(f.t, errors.Join(err, parseError))
 		}
 	}
@@ -89,10 +91,10 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 	activePath := filepath.Join(testDirectory, activeName)
 	// With its first frame, the previous segment and this file lost, the start of the active segment is unknown.
 	require.NoError(t, fileSystem.Remove(filepath.Join(testDirectory, activeStartName)))
-	require.NoError(t, errors.Join(fileSystem.FlipBit(activePath, 100, 0), fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0])))
+	require.NoError(t, errors.Join(fileSystem.FlipBit(activePath, 100, 0), fileSystem.Remove(listFiles(fileSystem, segment.Extension)[0])))
 	damaged, tail := readFile(t, fileSystem, activePath), readFile(t, fileSystem, filepath.Join(testDirectory, tailName))
 	f.requirePrefix(f.open(fileSystem))
-	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, damagedName)), damaged) {
+	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, DamagedName)), damaged) {
 		t.Error("the copy differs from the damaged active segment")
 	}
 	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, damagedTailName)), tail) {
@@ -103,7 +105,7 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 func TestUnsealingDoesNotWriteToTheSealedFile(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(200, 3)
 	fileSystem := f.newFilledDisk()
-	paths := listFiles(fileSystem, segmentExtension)
+	paths := listFiles(fileSystem, segment.Extension)
 	expected := readFile(t, fileSystem, paths[len(paths)-1])
 	// An open handle stands in for another member's hard link.
 	link, err := fileSystem.OpenFile(paths[len(paths)-1], 0)
@@ -114,7 +116,7 @@ func TestUnsealingDoesNotWriteToTheSealedFile(t *testing.T) {
 	}
 	f.requirePrefix(store)
 	actual := make([]byte, len(expected))
-	if err := readFully(link, actual, 0); err != nil || !bytes.Equal(actual, expected) {
+	if _, err := io.ReadFull(io.NewSectionReader(link, 0, int64(len(actual))), actual); err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("the sealed file changed: %v", err)
 	}
 }
@@ -122,10 +124,10 @@ func TestUnsealingDoesNotWriteToTheSealedFile(t *testing.T) {
 func TestSwappedSegmentFilesAreDamage(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(300, 3)
 	fileSystem := f.newFilledDisk()
-	paths := listFiles(fileSystem, segmentExtension)
+	paths := listFiles(fileSystem, segment.Extension)
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, paths[1], readFile(t, fileSystem, paths[2])))
 	store := f.open(fileSystem)
-	if _, err := store.Prove(store.ListSealed()[1].Start.LogSize); !errors.Is(err, ErrDamaged) || len(store.Gaps()) != 1 {
+	if _, err := store.Prove(store.ListSealed()[1].Start.LogSize); !errors.Is(err, segment.ErrDamaged) || len(store.Gaps()) != 1 {
 		t.Errorf("Prove = %v with gaps %v, expected ErrDamaged and one gap", err, store.Gaps())
 	}
 }
@@ -135,7 +137,7 @@ func TestTwoStoresRepairEachOtherWithinOneSegment(t *testing.T) {
 	var stores []*Store
 	for _, offset := range []int64{100, 5000} {
 		fileSystem := f.newFilledDisk()
-		require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segmentExtension)[1], offset, 0))
+		require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segment.Extension)[1], offset, 0))
 		store := f.open(fileSystem)
 		if f.scrubAll(store); len(store.Gaps()) != 1 {
 			t.Fatalf("scrub found %v, expected one gap", store.Gaps())
@@ -155,8 +157,8 @@ func TestCrashDuringRepairLosesNothing(t *testing.T) {
 		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
 			fileSystem := intact.Clone(uint64(operationCount))
 			store := f.open(fileSystem)
-			require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segmentExtension)[0], 100, 0))
-			_ = store.reportDamage(store.view.Load().active.SegmentRange, ErrDamaged)
+			require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segment.Extension)[0], 100, 0))
+			_ = store.reportDamage(store.view.Load().active.SegmentRange, segment.ErrDamaged)
 			f.scrubAll(store)
 			fileSystem.FailAfter(operationCount)
 			err := f.restoreAll(store, peer)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // A deletion has two steps, and each commits by replacing one file. SetMinIndex ends the store's
@@ -23,7 +24,7 @@ const (
 )
 
 // ErrDeleted is ErrUnavailable for data that has been deleted after the council's retention.
-var ErrDeleted = fmt.Errorf("the retention has ended: %w", ErrUnavailable)
+var ErrDeleted = fmt.Errorf("the retention has ended: %w", segment.ErrUnavailable)
 
 // logStart says which part of the log a store must hold. It only moves forward.
 type logStart struct {
@@ -33,19 +34,21 @@ type logStart struct {
 }
 
 // isExpired reports whether everything before end precedes minIndex.
-func (l *logStart) isExpired(end Position) bool { return l.minIndex > 0 && end.LogSize <= l.minIndex }
+func (l *logStart) isExpired(end segment.Position) bool {
+	return l.minIndex > 0 && end.LogSize <= l.minIndex
+}
 
-func (l *logStart) encode(councilID Hash) []byte {
-	return encodeRecord(logStartMagic, 0, func(builder *cryptobyte.Builder) {
+func (l *logStart) encode(councilID segment.Hash) []byte {
+	return segment.EncodeRecord(logStartMagic, 0, func(builder *cryptobyte.Builder) {
 		builder.AddBytes(councilID[:])
 		builder.AddUint64(l.minIndex)
-		l.edge.Start.write(builder)
-		builder.AddBytes(EncodeHashTile(l.edge.Hashes))
+		l.edge.Start.Write(builder)
+		builder.AddBytes(segment.EncodeHashTile(l.edge.Hashes))
 	})
 }
 
 // readLogStart returns the zero value if directory has no such file.
-func readLogStart(fileSystem disk.FS, directory string, councilID Hash) (start logStart, err error) {
+func readLogStart(fileSystem disk.FS, directory string, councilID segment.Hash) (start logStart, err error) {
 	data, err := disk.ReadFile(fileSystem, filepath.Join(directory, logStartName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return logStart{}, nil
@@ -53,10 +56,10 @@ func readLogStart(fileSystem disk.FS, directory string, councilID Hash) (start l
 	if err != nil {
 		return logStart{}, err
 	}
-	err = parseRecord(logStartMagic, data, func(input *cryptobyte.String) bool {
-		var storedID Hash
-		ok := input.CopyBytes(storedID[:]) && storedID == councilID && input.ReadUint64(&start.minIndex) && start.edge.Start.read(input)
-		start.edge.Hashes = make([]Hash, countEdgeHashes(start.edge.Start.LogSize))
+	err = segment.ParseRecord(logStartMagic, data, func(input *cryptobyte.String) bool {
+		var storedID segment.Hash
+		ok := input.CopyBytes(storedID[:]) && storedID == councilID && input.ReadUint64(&start.minIndex) && start.edge.Start.Read(input)
+		start.edge.Hashes = make([]segment.Hash, countEdgeHashes(start.edge.Start.LogSize))
 		for i := range start.edge.Hashes {
 			ok = ok && input.CopyBytes(start.edge.Hashes[i][:])
 		}
@@ -90,7 +93,7 @@ func (s *Store) storeLogStart(start logStart) error {
 func (s *Store) GetMinIndex() uint64 { return s.view.Load().start.minIndex }
 
 // GetStart returns the position before which the store has deleted the log. It is zero before the first deletion.
-func (s *Store) GetStart() Position { return s.view.Load().start.edge.Start }
+func (s *Store) GetStart() segment.Position { return s.view.Load().start.edge.Start }
 
 // SetMinIndex durably raises the first entry that the store must keep. The segments before
 // the one that holds it are no longer among Gaps, and wait for DeleteExpired.
@@ -114,7 +117,7 @@ func (s *Store) HasSegmentBefore(minIndex uint64) bool {
 }
 
 // EdgeSource returns the untrusted Hashes of an Edge at logSize.
-type EdgeSource func(logSize uint64) ([]Hash, error)
+type EdgeSource func(logSize uint64) ([]segment.Hash, error)
 
 // DeleteExpired removes the segments before the one that holds the minimum index. It does nothing while that one
 // is missing. If the start moves, it needs the Edge there from source, and an error leaves every file in place.
@@ -122,7 +125,7 @@ func (s *Store) DeleteExpired(ctx context.Context, source EdgeSource) error {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	current := s.view.Load()
-	first, isStored := current.findWritten(newIndexTarget(current.start.minIndex))
+	first, isStored := current.findWritten(segment.NewIndexTarget(current.start.minIndex))
 	if !isStored || first.Start.BlockCount == 0 {
 		return nil
 	}
@@ -145,10 +148,10 @@ func (s *Store) DeleteExpired(ctx context.Context, source EdgeSource) error {
 	return nil
 }
 
-func (s *Store) fetchEdge(ctx context.Context, start Position, source EdgeSource) (edge Edge, err error) {
+func (s *Store) fetchEdge(ctx context.Context, start segment.Position, source EdgeSource) (edge Edge, err error) {
 	reader := s.newCursor(ctx)
 	defer reader.close()
-	frame, err := reader.loadFrame(newHeightTarget(start.BlockCount))
+	frame, err := reader.loadFrame(segment.NewHeightTarget(start.BlockCount))
 	if err != nil {
 		return edge, err
 	}
@@ -161,7 +164,7 @@ func (s *Store) fetchEdge(ctx context.Context, start Position, source EdgeSource
 }
 
 // removeFilesBefore goes by the directory's listing, so it also removes what an interrupted deletion or eviction has left.
-func (s *Store) removeFilesBefore(start Position) error {
+func (s *Store) removeFilesBefore(start segment.Position) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
 	s.forgetSegmentsBefore(start)
@@ -171,7 +174,7 @@ func (s *Store) removeFilesBefore(start Position) error {
 	}
 	removedCount := 0
 	for _, name := range names {
-		segment, isSegment := parseName(name, filepath.Ext(name))
+		segment, isSegment := segment.ParseRangeName(name, filepath.Ext(name))
 		if !isSegment || segment.End.BlockCount > start.BlockCount {
 			continue
 		}
@@ -183,11 +186,11 @@ func (s *Store) removeFilesBefore(start Position) error {
 	if removedCount > 0 {
 		s.logger.Info("deleted log segments after their retention", "file_count", removedCount, "first_retained_index", start.LogSize)
 	}
-	return errors.Join(s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)), s.removePartials(SegmentRange{End: start}))
+	return errors.Join(s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)), s.removePartials(segment.SegmentRange{End: start}))
 }
 
 // forgetSegmentsBefore takes renameMutex, so that no reader takes a removed file for damage.
-func (s *Store) forgetSegmentsBefore(start Position) {
+func (s *Store) forgetSegmentsBefore(start segment.Position) {
 	s.renameMutex.Lock()
 	defer s.renameMutex.Unlock()
 	var expired []SealedSegment
@@ -206,16 +209,16 @@ func (s *Store) forgetSegmentsBefore(start Position) {
 }
 
 // explainAbsence returns the error for a block that is below the tip and in no segment.
-func (v *view) explainAbsence(block target) error {
-	if start := v.start.edge.Start; block.isBefore(start) {
+func (v *view) explainAbsence(block segment.Target) error {
+	if start := v.start.edge.Start; block.IsBefore(start) {
 		return fmt.Errorf("%s is before index %d, at which the retained log starts: %w", block, start.LogSize, ErrDeleted)
 	}
-	return fmt.Errorf("%s: %w", block, ErrUnavailable)
+	return fmt.Errorf("%s: %w", block, segment.ErrUnavailable)
 }
 
 // WriteCopyStart records in the directory of a CopyWriter that the copy starts after parent.
-func WriteCopyStart(directory string, parent *certificate.Header, edgeHashes []Hash) error {
-	start := logStart{minIndex: parent.LogSize, edge: Edge{PositionAfter(parent), edgeHashes}}
+func WriteCopyStart(directory string, parent *certificate.Header, edgeHashes []segment.Hash) error {
+	start := logStart{minIndex: parent.LogSize, edge: Edge{segment.PositionAfter(parent), edgeHashes}}
 	if err := start.edge.verify(parent); err != nil {
 		return err
 	}
@@ -223,7 +226,7 @@ func WriteCopyStart(directory string, parent *certificate.Header, edgeHashes []H
 }
 
 // ReadCopyStart returns the position that WriteCopyStart or a Store has recorded in directory, or the zero value.
-func ReadCopyStart(directory string, councilID Hash) (Position, error) {
+func ReadCopyStart(directory string, councilID segment.Hash) (segment.Position, error) {
 	start, err := readLogStart(disk.OS{}, directory, councilID)
 	return start.edge.Start, err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -46,17 +47,17 @@ func (f *fixture) requireRetained(store *Store, minIndex uint64) {
 // storeTiles implements tlog.TileReader.
 type storeTiles struct{ *Store }
 
-func (storeTiles) Height() int                     { return TileHeight }
+func (storeTiles) Height() int                     { return segment.TileHeight }
 func (storeTiles) SaveTiles([]tlog.Tile, [][]byte) {}
 
 func (s storeTiles) ReadTiles(tiles []tlog.Tile) (data [][]byte, _ error) {
 	for _, tile := range tiles {
-		start := uint64(tile.N) * TileWidth
-		hashes, err := s.ReadHashes(tile.L*TileHeight, start, start+uint64(tile.W))
+		start := uint64(tile.N) * segment.TileWidth
+		hashes, err := s.ReadHashes(tile.L*segment.TileHeight, start, start+uint64(tile.W))
 		if err != nil {
 			return nil, err
 		}
-		data = append(data, EncodeHashTile(hashes))
+		data = append(data, segment.EncodeHashTile(hashes))
 	}
 	return data, nil
 }
@@ -105,7 +106,7 @@ func TestCrashAtEveryStepOfADeletionKeepsTheRetainedLog(t *testing.T) {
 			f.requireRetained(store, minIndex)
 			require.NoError(t, deleteBefore(store, minIndex, readOwnEdge(store)))
 			f.requireRetained(store, minIndex)
-			if files := listFiles(fileSystem, segmentExtension); len(files) != len(store.ListSealed()) || store.HasSegmentBefore(minIndex) {
+			if files := listFiles(fileSystem, segment.Extension); len(files) != len(store.ListSealed()) || store.HasSegmentBefore(minIndex) {
 				t.Fatalf("a crash after %d operations leaves the files %v", operationCount, files)
 			}
 		}
@@ -116,14 +117,16 @@ func TestDeletionNeedsTheRightEdge(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLayout, 3).grow(600, 6)
 	store := f.open(f.newFilledDisk())
-	for name, alter := range map[string]func([]Hash) []Hash{
-		"a changed hash": func(hashes []Hash) []Hash { hashes[len(hashes)/2][0]++; return hashes },
-		"swapped hashes": func(hashes []Hash) []Hash { hashes[2], hashes[3] = hashes[3], hashes[2]; return hashes },
-		"a missing hash": func(hashes []Hash) []Hash { return hashes[1:] },
-		"an extra hash":  func(hashes []Hash) []Hash { return append(hashes, Hash{}) },
+	for name, alter := range map[string]func([]segment.Hash) []segment.Hash{
+		"a changed hash": func(hashes []segment.Hash) []segment.Hash { hashes[len(hashes)/2][0]++; return hashes },
+		"swapped hashes": func(hashes []segment.Hash) []segment.Hash { hashes[2], hashes[3] = hashes[3], hashes[2]; return hashes },
+		"a missing hash": func(hashes []segment.Hash) []segment.Hash { return hashes[1:] },
+		"an extra hash":  func(hashes []segment.Hash) []segment.Hash { return append(hashes, segment.Hash{}) },
 	} {
-		err := deleteBefore(store, 400, func(logSize uint64) ([]Hash, error) { return alter(require.Value(readOwnEdge(store)(logSize))), nil })
-		if !errors.Is(err, ErrDamaged) {
+		err := deleteBefore(store, 400, func(logSize uint64) ([]segment.Hash, error) {
+			return alter(require.Value(readOwnEdge(store)(logSize))), nil
+		})
+		if !errors.Is(err, segment.ErrDamaged) {
 			t.Fatalf("an edge with %s gives %v", name, err)
 		}
 		f.requirePrefix(store)

@@ -8,17 +8,18 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // archiveSource is the source of evicted frames, and the check of their QCs.
 type archiveSource struct {
 	timeoutSource
-	verifyQC VerifyQCFunc
+	verifyQC segment.VerifyQCFunc
 }
 
 // SetArchive sets the source of evicted frames, or none if archive is nil. The store
 // verifies what it returns against the local index, and with verifyQC.
-func (s *Store) SetArchive(archive Source, verifyQC VerifyQCFunc) {
+func (s *Store) SetArchive(archive Source, verifyQC segment.VerifyQCFunc) {
 	s.archive.Store(&archiveSource{timeoutSource{archive}, verifyQC})
 }
 
@@ -51,21 +52,21 @@ func (s *Store) FindEvictedEndIndex() (index uint64) {
 }
 
 func (s *Store) isEvictedAt(height uint64) bool {
-	segment, _ := s.view.Load().findSealed(newHeightTarget(height))
+	segment, _ := s.view.Load().findSealed(segment.NewHeightTarget(height))
 	return segment.IsEvicted
 }
 
 // seekSealed opens the sealed segment, which must not be evicted.
-func (c *cursor) seekSealed(segment SegmentRange) error {
-	first := newHeightTarget(segment.Start.BlockCount)
-	if sealed, _ := c.store.view.Load().findSealed(first); sealed != (SealedSegment{SegmentRange: segment}) {
-		return fmt.Errorf("segment %s: %w", segment.FileName(), ErrUnavailable)
+func (c *cursor) seekSealed(segmentRange segment.SegmentRange) error {
+	first := segment.NewHeightTarget(segmentRange.Start.BlockCount)
+	if sealed, _ := c.store.view.Load().findSealed(first); sealed != (SealedSegment{SegmentRange: segmentRange}) {
+		return fmt.Errorf("segment %s: %w", segmentRange.FileName(), segment.ErrUnavailable)
 	}
 	return c.seek(first)
 }
 
 // ExportSegment calls consume with the file of a sealed segment.
-func (s *Store) ExportSegment(segment SegmentRange, consume func(file *io.SectionReader) error) error {
+func (s *Store) ExportSegment(segment segment.SegmentRange, consume func(file *io.SectionReader) error) error {
 	reader := s.newCursor(context.Background())
 	defer reader.close()
 	if err := reader.seekSealed(segment); err != nil {
@@ -81,7 +82,7 @@ func (s *Store) ExportSegment(segment SegmentRange, consume func(file *io.Sectio
 // Evict replaces the local file of a sealed segment with its index, if VerifyCopy accepts the
 // archived copy. Reads then fetch frames from the archive. The last sealed segment is never evicted,
 // and one that the Assignment keeps gives ErrAssigned.
-func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived ArchivedCopy) error {
+func (s *Store) Evict(ctx context.Context, segment segment.SegmentRange, archived ArchivedCopy) error {
 	if s.Archive() == nil || segment.End == s.view.Load().getSealedEnd() {
 		return fmt.Errorf("evict %s: it must have a sealed successor, and the store an archive", segment.FileName())
 	}
@@ -106,21 +107,21 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived Archiv
 
 // RestoreEvicted is Restore followed by Evict, with one download and without storing a frame. segment must
 // be the last of a missing gap, and precede a sealed one. An interrupted download is not resumed.
-func (s *Store) RestoreEvicted(ctx context.Context, segment SegmentRange, archived ArchivedCopy) error {
+func (s *Store) RestoreEvicted(ctx context.Context, segmentRange segment.SegmentRange, archived ArchivedCopy) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
 	current := s.view.Load()
-	isLastOfGap := slices.ContainsFunc(current.listMissing(), func(missing SegmentRange) bool {
-		return missing.End == segment.End && missing.Start.BlockCount <= segment.Start.BlockCount
+	isLastOfGap := slices.ContainsFunc(current.listMissing(), func(missing segment.SegmentRange) bool {
+		return missing.End == segmentRange.End && missing.Start.BlockCount <= segmentRange.Start.BlockCount
 	})
-	if !isLastOfGap || segment.End.BlockCount >= current.getSealedEnd().BlockCount {
-		return fmt.Errorf("%s does not end a gap before a sealed segment: %w", segment.FileName(), ErrUnavailable)
+	if !isLastOfGap || segmentRange.End.BlockCount >= current.getSealedEnd().BlockCount {
+		return fmt.Errorf("%s does not end a gap before a sealed segment: %w", segmentRange.FileName(), segment.ErrUnavailable)
 	}
 	job := restoration{cursor: s.newCursor(ctx)}
 	defer job.close()
-	job.nextHeight = segment.End.BlockCount
-	checked, err := s.checkCopy(ctx, segment, archived, func(frame *fetchedFrame, _ uint64) error {
-		job.last = &Frame{Last: frame.Last}
+	job.NextHeight = segmentRange.End.BlockCount
+	checked, err := s.checkCopy(ctx, segmentRange, archived, func(frame *fetchedFrame, _ uint64) error {
+		job.Last = &segment.Frame{Last: frame.Last}
 		job.collectSeal(&frame.Frame)
 		return nil
 	})
@@ -131,26 +132,26 @@ func (s *Store) RestoreEvicted(ctx context.Context, segment SegmentRange, archiv
 		err = s.installEvicted(checked)
 	}
 	if err != nil {
-		return fmt.Errorf("restore the index of %s: %w", segment.FileName(), err)
+		return fmt.Errorf("restore the index of %s: %w", segmentRange.FileName(), err)
 	}
-	return s.removePartials(segment)
+	return s.removePartials(segmentRange)
 }
 
-func (s *Store) getIndexPath(segment SegmentRange) string {
+func (s *Store) getIndexPath(segment segment.SegmentRange) string {
 	return s.getPath(segmentsDirectory, SealedSegment{segment, true}.getLocalName())
 }
 
 // installEvicted stores the index of the copy, so that a read knows the offsets of its frames. It needs restoreMutex.
 func (s *Store) installEvicted(checked *checkedCopy) error {
-	segment := checked.index.SegmentRange
-	s.storeVerifiedCopy(segment, checked.verifiedCopy)
-	if err := disk.WriteFileInParts(s.fileSystem, s.getIndexPath(segment), checked.encodedIndex, maxUnsyncedBytes); err != nil {
+	segmentRange := checked.index.SegmentRange
+	s.storeVerifiedCopy(segmentRange, checked.verifiedCopy)
+	if err := disk.WriteFileInParts(s.fileSystem, s.getIndexPath(segmentRange), checked.encodedIndex, segment.MaxUnsyncedBytes); err != nil {
 		return err
 	}
-	if !s.markEvicted(SealedSegment{SegmentRange: segment, IsEvicted: true}) {
-		return errors.Join(fmt.Errorf("evict %s: %w", segment.FileName(), ErrAssigned), s.fileSystem.Remove(s.getIndexPath(segment)))
+	if !s.markEvicted(SealedSegment{SegmentRange: segmentRange, IsEvicted: true}) {
+		return errors.Join(fmt.Errorf("evict %s: %w", segmentRange.FileName(), ErrAssigned), s.fileSystem.Remove(s.getIndexPath(segmentRange)))
 	}
-	s.clearDamage(segment)
+	s.clearDamage(segmentRange)
 	return nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 // checkNewestFiles is the part of CheckFiles that Open does.
 func (s *Store) checkNewestFiles() {
 	sealed := s.ListSealed()
-	var unchecked []SegmentRange
+	var unchecked []segment.SegmentRange
 	for index, segment := range sealed {
 		if index < len(sealed)-openCheckCount || s.checkFile(segment.SegmentRange) != nil {
 			unchecked = append(unchecked, segment.SegmentRange)
@@ -41,7 +43,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	s.uncheckedSegments.Store(new([]SegmentRange))
+	s.uncheckedSegments.Store(new([]segment.SegmentRange))
 	return nil
 }
 
@@ -54,15 +56,15 @@ func (s *Store) CountUncheckedEntries() (count uint64) {
 }
 
 // checkFile returns nil if the file of segment has passed, or its damage is recorded.
-func (s *Store) checkFile(segment SegmentRange) error {
+func (s *Store) checkFile(segmentRange segment.SegmentRange) error {
 	reader := s.newCursor(context.Background())
 	defer reader.close()
-	last, err := reader.locateFrame(newHeightTarget(segment.End.BlockCount - 1))
+	last, err := reader.locateFrame(segment.NewHeightTarget(segmentRange.End.BlockCount - 1))
 	if err == nil {
-		err = reader.reportDamage(reader.checkDataSize(last.endOffset))
+		err = reader.reportDamage(reader.checkDataSize(last.EndOffset))
 	}
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		return fmt.Errorf("check segment %s: %w", segment.FileName(), err)
+	if err != nil && !errors.Is(err, segment.ErrDamaged) {
+		return fmt.Errorf("check segment %s: %w", segmentRange.FileName(), err)
 	}
 	return nil
 }
@@ -72,8 +74,8 @@ func (c *cursor) checkDataSize(expected int64) error {
 	if c.isEvicted {
 		expected = 0
 	}
-	if index, isSealed := c.segment.index.(*sealedIndex); isSealed && index.fileOffset != expected {
-		return fmt.Errorf("%w: the file has %d bytes before its index, expected %d", ErrDamaged, index.fileOffset, expected)
+	if index, isSealed := c.segment.Index.(*segment.SealedIndex); isSealed && index.FileOffset != expected {
+		return fmt.Errorf("%w: the file has %d bytes before its index, expected %d", segment.ErrDamaged, index.FileOffset, expected)
 	}
 	return nil
 }

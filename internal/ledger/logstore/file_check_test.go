@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -20,7 +21,7 @@ func TestOpenFindsASegmentFileOfTheWrongSize(t *testing.T) {
 		"without its start": func(data []byte) []byte { return data[100:] },
 		"with a prefix":     func(data []byte) []byte { return slices.Concat([]byte{0}, data) },
 	} {
-		for _, extension := range []string{segmentExtension, indexExtension} {
+		for _, extension := range []string{segment.Extension, segment.IndexExtension} {
 			fileSystem := f.newFilledDisk()
 			f.evictSegments(f.open(fileSystem), peer, 2)
 			path := listFiles(fileSystem, extension)[0]
@@ -35,9 +36,9 @@ func TestOpenFindsASegmentFileOfTheWrongSize(t *testing.T) {
 }
 
 func TestOldSegmentsCountAsUnavailableUntilTheirFilesAreChecked(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: 2, SegmentBits: 3}, 1).grow(8*(openCheckCount+4), 1)
+	f := newFixture(t, segment.Layout{FrameBits: 2, SegmentBits: 3}, 1).grow(8*(openCheckCount+4), 1)
 	fileSystem := f.newFilledDisk()
-	require.NoError(t, disk.WriteFileAtomically(fileSystem, listFiles(fileSystem, segmentExtension)[0], nil))
+	require.NoError(t, disk.WriteFileAtomically(fileSystem, listFiles(fileSystem, segment.Extension)[0], nil))
 	store := f.open(fileSystem)
 	sealed := store.ListSealed()
 	cancelled, cancel := context.WithCancel(t.Context())

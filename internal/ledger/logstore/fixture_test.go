@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -21,7 +22,7 @@ import (
 
 const testDirectory = "/log"
 
-var smallLayout = Layout{FrameBits: 3, SegmentBits: 6}
+var smallLayout = segment.Layout{FrameBits: 3, SegmentBits: 6}
 
 // commit is the argument of one Append.
 type commit struct {
@@ -33,7 +34,7 @@ type commit struct {
 type fixture struct {
 	*chaintest.Chain
 	t              testing.TB
-	layout         Layout
+	layout         segment.Layout
 	random         *rand.Rand
 	genesisEntries [][]byte
 	// blocks is indexed by height.
@@ -41,7 +42,7 @@ type fixture struct {
 	commits []commit
 }
 
-func newFixture(t testing.TB, layout Layout, seed uint64) *fixture {
+func newFixture(t testing.TB, layout segment.Layout, seed uint64) *fixture {
 	genesisEntries := [][]byte{[]byte("genesis 0"), []byte("genesis 1")}
 	chain := chaintest.New(t, 4, genesisEntries...)
 	return &fixture{
@@ -217,11 +218,11 @@ func (f *fixture) scrubAll(store *Store) {
 	require.NoError(f.t, store.ScrubSeals(f.t.Context(), skipThrottle))
 }
 
-func readFrame(t testing.TB, source Source, height uint64) *Frame {
+func readFrame(t testing.TB, source Source, height uint64) *segment.Frame {
 	t.Helper()
 	data, err := fetchFrame(t.Context(), source, height)
 	require.NoError(t, err)
-	frame, err := ParseFrame(data)
+	frame, err := segment.ParseFrame(data)
 	require.NoError(t, err)
 	return frame
 }
@@ -241,15 +242,15 @@ func readFile(t testing.TB, fileSystem disk.FS, path string) []byte {
 // alteredSource passes every frame through alter, and drops it if that returns false.
 type alteredSource struct {
 	Source
-	alter func(*Frame) bool
+	alter func(*segment.Frame) bool
 }
 
 func (a alteredSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for data, err := range a.Source.ReadFrames(ctx, firstHeight, lastHeight) {
-			var frame *Frame
+			var frame *segment.Frame
 			if err == nil {
-				frame, err = ParseFrame(data)
+				frame, err = segment.ParseFrame(data)
 			}
 			if err != nil {
 				yield(nil, err)
@@ -259,5 +260,12 @@ func (a alteredSource) ReadFrames(ctx context.Context, firstHeight, lastHeight u
 				return
 			}
 		}
+	}
+}
+
+// newChildHeader returns the header that member 0 would propose after parent.
+func newChildHeader(parent *certificate.Header, logSize uint64, blockTime certificate.Timestamp, root certificate.Hash) certificate.Header {
+	return certificate.Header{
+		CouncilID: parent.CouncilID, Epoch: parent.ChildEpoch(), Height: parent.Height + 1, Parent: parent.Hash(), Time: blockTime, LogSize: logSize, Root: root,
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -24,7 +24,7 @@ const goldenDirectory = "testdata/v1"
 // The test reads the golden store and does not compare encodings, because
 // compressed bytes may change with the version of the compression library.
 func TestGoldenStoreOpens(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: 7, SegmentBits: 8}, 1)
+	f := newFixture(t, segment.Layout{FrameBits: 7, SegmentBits: 8}, 1)
 	for height := range 130 {
 		f.addBlock(time.Second, []byte{byte(height)}, nil, []byte("entry"))
 		if height%20 == 19 || height == 129 {
@@ -58,7 +58,7 @@ func TestGoldenStoreOpens(t *testing.T) {
 	}
 	seal, err := store.readSealFile(1)
 	require.NoError(t, errors.Join(err, f.verifyQC(&seal), f.checkEntry(store, requestIndex)))
-	if hashes, err := store.ReadHashes(tileHeight, 0, 2); err != nil || hashes[0] != f.Prove(300).Proof[tileHeight] {
+	if hashes, err := store.ReadHashes(segment.TileHeight, 0, 2); err != nil || hashes[0] != f.Prove(300).Proof[segment.TileHeight] {
 		t.Errorf("the first stored node differs: %v", err)
 	}
 }
@@ -66,27 +66,17 @@ func TestGoldenStoreOpens(t *testing.T) {
 // replaceChecksum makes the checksum at the end of record valid.
 func replaceChecksum(record []byte) []byte {
 	body := slices.Clone(record[:max(len(record)-crc32.Size, 0)])
-	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
 }
 
 func TestOpenRefusesNewerFormatVersion(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(100, 3)
 	fileSystem, path := f.newFilledDisk(), filepath.Join(testDirectory, tailName)
 	tail := readFile(t, fileSystem, path)
-	tail[len(frameMagic)]++
+	tail[len(segment.FrameMagic)]++
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, path, replaceChecksum(tail)))
-	if _, err := f.tryOpen(fileSystem); !errors.Is(err, ErrUnsupportedVersion) {
+	if _, err := f.tryOpen(fileSystem); !errors.Is(err, segment.ErrUnsupportedVersion) {
 		t.Errorf("Open = %v, expected ErrUnsupportedVersion", err)
-	}
-}
-
-func TestReadFrameDistinguishesEndFromTruncation(t *testing.T) {
-	f := newFixture(t, smallLayout, 1).grow(20, 3)
-	data := readFrame(t, f.open(f.newFilledDisk()), 1).Encode()
-	for size, expected := range map[int]error{0: io.EOF, 3: io.ErrUnexpectedEOF, recordPrefixSize: io.ErrUnexpectedEOF, len(data) - 1: io.ErrUnexpectedEOF, len(data): nil} {
-		if _, err := ReadFrame(bytes.NewReader(data[:size])); !errors.Is(err, expected) {
-			t.Errorf("ReadFrame of %d bytes = %v, expected %v", size, err, expected)
-		}
 	}
 }
 
@@ -97,14 +87,14 @@ func FuzzParseFrame(f *testing.F) {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = ReadFrame(bytes.NewReader(data))
-		frame, err := ParseFrame(replaceChecksum(data))
+		_, _ = segment.ReadFrame(bytes.NewReader(data))
+		frame, err := segment.ParseFrame(replaceChecksum(data))
 		if err != nil {
 			return
 		}
-		_ = smallLayout.checkBoundaries(nil, frame)
+		_ = smallLayout.CheckBoundaries(nil, frame)
 		blocks, err := frame.Blocks()
-		if err != nil || frame.isGenesis() || frame.Last.Height > log.Tip.Height || frame.Last != log.blocks[frame.Last.Height].Header {
+		if err != nil || frame.IsGenesis() || frame.Last.Height > log.Tip.Height || frame.Last != log.blocks[frame.Last.Height].Header {
 			return
 		}
 		// The last header authenticates everything else.
@@ -116,57 +106,11 @@ func FuzzParseFrame(f *testing.F) {
 	})
 }
 
-// FuzzReadPayload reaches the columns, which compression hides from FuzzParseFrame.
-func FuzzReadPayload(f *testing.F) {
-	log := newFixture(f, smallLayout, 1).grow(40, 3)
-	original := readFrame(f, log.open(log.newFilledDisk()), 1)
-	f.Add(original.encodePayload())
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		frame := *original
-		if frame.readPayload(payload) && frame.VerifyChain() == nil && !bytes.Equal(frame.encodePayload(), original.encodePayload()) {
-			t.Fatal("an altered payload passed verification")
-		}
-	})
-}
-
-func FuzzReadSealedIndex(f *testing.F) {
-	log := newFixture(f, smallLayout, 1).grow(100, 3)
-	fileSystem := log.newFilledDisk()
-	path := listFiles(fileSystem, segmentExtension)[0]
-	expected, _ := ParseSegmentName(filepath.Base(path))
-	file := readFile(f, fileSystem, path)
-	index, err := openSealedIndex(bytes.NewReader(file), int64(len(file)), expected)
-	require.NoError(f, err)
-	f.Add(file[index.fileOffset:len(file)-footerSize-crc32.Size], file[len(file)-footerSize:], uint32(0))
-	f.Fuzz(func(_ *testing.T, page, footer []byte, value uint32) {
-		checksum := binary.BigEndian.AppendUint32(nil, computePageChecksum(0, page))
-		data := slices.Concat(file[:index.fileOffset], page, checksum, replaceChecksum(footer))
-		segment, err := OpenSegment(bytes.NewReader(data), int64(len(data)), expected)
-		if err != nil {
-			return
-		}
-		_ = segment.VerifyIndex()
-		_, _ = segment.index.findFingerprint(value)
-		if location, err := segment.locateFrame(newHeightTarget(uint64(value))); err == nil {
-			_, _ = segment.readEncoded(location, nil)
-		}
-	})
-}
-
-func FuzzParseSegmentName(f *testing.F) {
-	f.Add(SegmentRange{Position{1, 2, 3}, Position{4, 5, 6}}.FileName())
-	f.Fuzz(func(t *testing.T, name string) {
-		if segment, ok := ParseSegmentName(name); ok && segment.FileName() != name {
-			t.Errorf("%q parses as %q", name, segment.FileName())
-		}
-	})
-}
-
 func FuzzParseSeal(f *testing.F) {
 	f.Add(require.Value(os.ReadFile(filepath.Join(goldenDirectory, sealsDirectory, "000000000001"))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var seal certificate.CertifiedHeader
-		if data = replaceChecksum(data); parseRecord(sealMagic, data, seal.Read) == nil && !bytes.Equal(encodeRecord(sealMagic, 0, seal.Write), data) {
+		if data = replaceChecksum(data); segment.ParseRecord(segment.SealMagic, data, seal.Read) == nil && !bytes.Equal(segment.EncodeRecord(segment.SealMagic, 0, seal.Write), data) {
 			t.Fatalf("%x is not the canonical encoding of its seal", data)
 		}
 	})

@@ -3,6 +3,8 @@ package logstore
 import (
 	"iter"
 	"sync"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -13,15 +15,15 @@ const (
 
 // fetchedFrame is a frame from another machine. Its memory is reused for a later one.
 type fetchedFrame struct {
-	Frame
+	segment.Frame
 	data         []byte
 	err          error
 	verification sync.WaitGroup
 }
 
-// verifyFetchedFrames yields the frames of encoded in order, each after verifyFetchedFrame or with its err set. Other goroutines
+// verifyFetchedFrames yields the frames of encoded in order, each after VerifyFetchedFrame or with its err set. Other goroutines
 // verify them while the caller's reads and writes. sourceErr is an error of encoded, and follows the frames before it.
-func verifyFetchedFrames(encoded iter.Seq2[[]byte, error], verifyQC VerifyQCFunc) iter.Seq2[*fetchedFrame, error] {
+func verifyFetchedFrames(encoded iter.Seq2[[]byte, error], verifyQC segment.VerifyQCFunc) iter.Seq2[*fetchedFrame, error] {
 	return func(yield func(frame *fetchedFrame, sourceErr error) bool) {
 		var slots [pipelineLength]fetchedFrame
 		defer func() {
@@ -65,12 +67,12 @@ func verifyFetchedFrames(encoded iter.Seq2[[]byte, error], verifyQC VerifyQCFunc
 	}
 }
 
-func (f *fetchedFrame) verify(verifyQC VerifyQCFunc) error {
+func (f *fetchedFrame) verify(verifyQC segment.VerifyQCFunc) error {
 	if err := f.Parse(f.data); err != nil {
 		return err
 	}
-	if err := verifyFetchedFrame(&f.Frame, verifyQC); err != nil {
+	if err := segment.VerifyFetchedFrame(&f.Frame, verifyQC); err != nil {
 		return err
 	}
-	return f.buildIndex()
+	return f.BuildIndex()
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // archiveTimeout bounds the wait for one frame from the archive.
@@ -43,14 +45,14 @@ func (s timeoutSource) ReadFrames(ctx context.Context, firstHeight, lastHeight u
 type frameStream struct {
 	next func() ([]byte, error, bool)
 	stop func()
-	// nextHeight follows the last frame that the caller has verified, or is 0.
+	// NextHeight follows the last frame that the caller has verified, or is 0.
 	nextHeight uint64
 	// lastHeight is that of the open request.
 	lastHeight uint64
 }
 
-// readFrame returns the frame that source gives for height. If height is nextHeight, it
-// requests all frames up to lastHeight. The caller sets nextHeight once it has verified the frame.
+// readFrame returns the frame that source gives for height. If height is NextHeight, it
+// requests all frames up to lastHeight. The caller sets NextHeight once it has verified the frame.
 func (s *frameStream) readFrame(ctx context.Context, source Source, height, lastHeight uint64) ([]byte, error) {
 	isConsecutive := height > 0 && height == s.nextHeight
 	s.nextHeight = 0
@@ -68,7 +70,7 @@ func (s *frameStream) readFrame(ctx context.Context, source Source, height, last
 	if data, err, ok := s.next(); ok {
 		return data, err
 	}
-	return nil, fmt.Errorf("the source has no frame for height %d: %w", height, ErrUnavailable)
+	return nil, fmt.Errorf("the source has no frame for height %d: %w", height, segment.ErrUnavailable)
 }
 
 func (s *frameStream) close() {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // Gap is a run of blocks below the tip that the store cannot serve.
@@ -28,26 +30,26 @@ type damage struct {
 }
 
 // reportDamage marks segment for repair if err is damage, and returns err with context.
-func (s *Store) reportDamage(segment SegmentRange, err error) error {
-	if !errors.Is(err, ErrDamaged) {
+func (s *Store) reportDamage(segmentRange segment.SegmentRange, err error) error {
+	if !errors.Is(err, segment.ErrDamaged) {
 		return err
 	}
-	s.recordDamage(segment, damage{}, err)
-	return fmt.Errorf("segment at height %d: %w", segment.Start.BlockCount, err)
+	s.recordDamage(segmentRange, damage{}, err)
+	return fmt.Errorf("segment at height %d: %w", segmentRange.Start.BlockCount, err)
 }
 
 // ReportDamagedCopy records that the archive's copy of segment is missing or
 // damaged at height. If the segment is evicted, it becomes a damaged Gap, which
 // Restore brings back to the local disk.
-func (s *Store) ReportDamagedCopy(segment SegmentRange, height uint64, cause error) {
-	if sealed, _ := s.view.Load().findSealed(newHeightTarget(height)); sealed == (SealedSegment{segment, true}) {
-		s.recordDamage(segment, damage{isInArchive: true, height: height}, cause)
+func (s *Store) ReportDamagedCopy(segmentRange segment.SegmentRange, height uint64, cause error) {
+	if sealed, _ := s.view.Load().findSealed(segment.NewHeightTarget(height)); sealed == (SealedSegment{segmentRange, true}) {
+		s.recordDamage(segmentRange, damage{isInArchive: true, height: height}, cause)
 	}
 }
 
 // DamagedCopy is a report that the archive cannot serve an evicted segment.
 type DamagedCopy struct {
-	Segment SegmentRange
+	Segment segment.SegmentRange
 	Cause   error
 }
 
@@ -59,7 +61,7 @@ func (s *Store) TakeDamagedCopies() (reports []DamagedCopy) {
 	return reports
 }
 
-func (s *Store) recordDamage(segment SegmentRange, found damage, cause error) {
+func (s *Store) recordDamage(segment segment.SegmentRange, found damage, cause error) {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	known, isKnown := s.damaged[segment.Start.BlockCount]
@@ -81,14 +83,14 @@ func (s *Store) getDamage(firstHeight uint64) damage {
 	return s.damaged[firstHeight]
 }
 
-func (s *Store) isDamaged(segment SegmentRange) bool {
+func (s *Store) isDamaged(segment segment.SegmentRange) bool {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	_, isDamaged := s.damaged[segment.Start.BlockCount]
 	return isDamaged
 }
 
-func (s *Store) clearDamage(segment SegmentRange) {
+func (s *Store) clearDamage(segment segment.SegmentRange) {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	delete(s.damaged, segment.Start.BlockCount)
@@ -105,7 +107,7 @@ func (s *Store) Gaps() []Gap {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	for height := range s.damaged {
-		if segment, found := current.findWritten(newHeightTarget(height)); found && !current.start.isExpired(segment.End) {
+		if segment, found := current.findWritten(segment.NewHeightTarget(height)); found && !current.start.isExpired(segment.End) {
 			gaps = append(gaps, Gap{FirstHeight: height, LastHeight: segment.End.BlockCount - 1, IsDamaged: true})
 		}
 	}
@@ -114,11 +116,11 @@ func (s *Store) Gaps() []Gap {
 }
 
 // listMissing returns, in order, the ranges that no segment holds, without those that are expired.
-func (v *view) listMissing() (missing []SegmentRange) {
-	var previousEnd Position
-	addMissing := func(end Position) {
+func (v *view) listMissing() (missing []segment.SegmentRange) {
+	var previousEnd segment.Position
+	addMissing := func(end segment.Position) {
 		if previousEnd.BlockCount < end.BlockCount && !v.start.isExpired(end) {
-			missing = append(missing, SegmentRange{previousEnd, end})
+			missing = append(missing, segment.SegmentRange{Start: previousEnd, End: end})
 		}
 	}
 	for _, segment := range v.sealed {

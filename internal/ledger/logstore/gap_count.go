@@ -1,5 +1,9 @@
 package logstore
 
+import (
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
+)
+
 // CountDamagedSegments returns the number of gaps that are damaged segments.
 func (s *Store) CountDamagedSegments() (count int) {
 	for _, gap := range s.Gaps() {
@@ -33,7 +37,7 @@ func (s *Store) CountUnavailableEntries() uint64 {
 }
 
 // SetCopyFailed records whether the last request for the archive's copy of segment has failed.
-func (s *Store) SetCopyFailed(segment SegmentRange, hasFailed bool) {
+func (s *Store) SetCopyFailed(segment segment.SegmentRange, hasFailed bool) {
 	if hasFailed {
 		s.failedCopies.Store(segment, true)
 	} else {
@@ -42,12 +46,12 @@ func (s *Store) SetCopyFailed(segment SegmentRange, hasFailed bool) {
 }
 
 // ListFailedCopies returns the evicted segments for which SetCopyFailed has recorded a failure.
-func (s *Store) ListFailedCopies() (segments []SegmentRange) {
+func (s *Store) ListFailedCopies() (segments []segment.SegmentRange) {
 	current := s.view.Load()
 	for key := range s.failedCopies.Range {
-		segment := key.(SegmentRange)
-		if sealed, _ := current.findSealed(newHeightTarget(segment.Start.BlockCount)); sealed == (SealedSegment{segment, true}) {
-			segments = append(segments, segment)
+		segmentRange := key.(segment.SegmentRange)
+		if sealed, _ := current.findSealed(segment.NewHeightTarget(segmentRange.Start.BlockCount)); sealed == (SealedSegment{segmentRange, true}) {
+			segments = append(segments, segmentRange)
 		}
 	}
 	return segments

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -27,8 +28,8 @@ func TestKnownDamageSurvivesARestart(t *testing.T) {
 	evicted := store.ListSealed()[1].SegmentRange
 	store.SetArchive(peer, f.verifyQC)
 	require.NoError(t, store.Evict(t.Context(), evicted, f.newArchivedCopy(peer, peer)))
-	store.ReportDamagedCopy(evicted, evicted.Start.BlockCount, ErrUnavailable)
-	require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segmentExtension)[0], 100, 0))
+	store.ReportDamagedCopy(evicted, evicted.Start.BlockCount, segment.ErrUnavailable)
+	require.NoError(t, fileSystem.FlipBit(listFiles(fileSystem, segment.Extension)[0], 100, 0))
 	f.scrubAll(store)
 	expected := store.Gaps()
 	if restartStore(); len(expected) != 2 || !slices.Equal(store.Gaps(), expected) {
@@ -55,7 +56,7 @@ func (s interruptedSource) ReadFrames(ctx context.Context, firstHeight, _ uint64
 func TestWrongFrameOfAFailedSourceDoesNotFailTheNextSource(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(600, 3)
 	peer, fileSystem := f.open(f.newFilledDisk()), f.newFilledDisk()
-	require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segmentExtension)[1]))
+	require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segment.Extension)[1]))
 	store := f.open(fileSystem)
 	if err := store.Restore(t.Context(), store.Gaps()[0], interruptedSource{newForkedStore(f)}, f.verifyQC); err == nil || store.interrupted == nil {
 		t.Fatalf("Restore = %v, expected an interruption after the forged frame", err)
@@ -72,7 +73,7 @@ func TestFailedCopyOfADamagedSegmentTakesNoSpace(t *testing.T) {
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, tailPath, readFile(t, f.grow(300, 3).newFilledDisk(), tailPath)))
 	expected := fileSystem.ListFiles()
 	fileSystem.SetHook(func(operation memdisk.Operation, path string) error {
-		if operation == memdisk.OpSync && filepath.Base(path) == damagedName {
+		if operation == memdisk.OpSync && filepath.Base(path) == DamagedName {
 			return syscall.ENOSPC
 		}
 		return nil

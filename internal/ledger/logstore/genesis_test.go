@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 )
 
@@ -30,9 +31,9 @@ func TestGenesisMayExceedTheSizeOfABlock(t *testing.T) {
 func TestOnlyAGenesisFrameMayExceedMaxFrameSize(t *testing.T) {
 	f := newFixture(t, smallLayout, 1)
 	frontier := f.open(f.newFilledDisk()).Frontier()
-	frame := Frame{Parent: f.Tip, Frontier: frontier}
-	frame.appendBlock(f.Append(1, slices.Collect(slices.Chunk(make([]byte, MaxFrameSize), 32<<10))...))
-	if _, err := ParseFrame(frame.Encode()); !errors.Is(err, ErrDamaged) {
+	frame := segment.Frame{Parent: f.Tip, Frontier: frontier}
+	frame.AppendBlock(f.Append(1, slices.Collect(slices.Chunk(make([]byte, segment.MaxFrameSize), 32<<10))...))
+	if _, err := segment.ParseFrame(frame.Encode()); !errors.Is(err, segment.ErrDamaged) {
 		t.Errorf("ParseFrame() = %v, expected ErrDamaged", err)
 	}
 }

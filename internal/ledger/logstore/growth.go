@@ -3,6 +3,8 @@ package logstore
 import (
 	"context"
 	"slices"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // growthSegmentCount sealed segments, about a day at 300 entries a second,
@@ -15,25 +17,25 @@ const growthSegmentCount = 24
 func (s *Store) EstimateGrowth() float64 {
 	current := s.view.Load()
 	active := &current.active
-	byteCount, start, end := active.getDataSize(), active.Start, active.End
-	if active.isEmpty() {
+	byteCount, start, end := active.GetDataSize(), active.Start, active.End
+	if active.IsEmpty() {
 		start, end = current.getSealedEnd(), current.getSealedEnd()
 	} else if start.BlockCount == 0 {
 		// Genesis is not growth, and a council may start long after it.
-		second := active.frames[min(1, len(active.frames)-1)]
-		byteCount, start = byteCount-second.endOffset, second.end
+		second := active.Frames[min(1, len(active.Frames)-1)]
+		byteCount, start = byteCount-second.EndOffset, second.End
 	}
 	reader := s.newCursor(context.Background())
 	defer reader.close()
-	for _, segment := range slices.Backward(current.sealed[max(0, len(current.sealed)-growthSegmentCount):]) {
-		if segment.End != start || reader.seek(newHeightTarget(segment.Start.BlockCount)) != nil {
+	for _, sealedSegment := range slices.Backward(current.sealed[max(0, len(current.sealed)-growthSegmentCount):]) {
+		if sealedSegment.End != start || reader.seek(segment.NewHeightTarget(sealedSegment.Start.BlockCount)) != nil {
 			break
 		}
-		last, err := reader.segment.index.readFrameRecord(reader.segment.index.countFrames() - 1)
+		last, err := reader.segment.Index.ReadFrameRecord(reader.segment.Index.CountFrames() - 1)
 		if err != nil {
 			break
 		}
-		byteCount, start = byteCount+last.endOffset+reader.segment.getIndexSize(), segment.Start
+		byteCount, start = byteCount+last.EndOffset+reader.segment.GetIndexSize(), sealedSegment.Start
 		if start.BlockCount == 0 {
 			start.Time = s.genesis.Time
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -35,7 +36,7 @@ type KeptSnapshot struct {
 	DigestIndex uint64
 	// Time is that of the state's block.
 	Time   certificate.Timestamp
-	Digest Hash
+	Digest segment.Hash
 }
 
 // FileName returns the name of the snapshot's file. Names sort by DigestIndex.
@@ -53,13 +54,15 @@ func ParseSnapshotName(name string) (kept KeptSnapshot, ok bool) {
 	return kept, err == nil && kept.FileName() == name
 }
 
-// SnapshotIntervalBits returns the logarithm of the number of entries from one kept snapshot to the next.
-func (l Layout) SnapshotIntervalBits() uint8 { return l.SegmentBits + snapshotIntervalBits }
+// GetSnapshotIntervalBits returns the logarithm of the number of entries from one kept snapshot to the next.
+func GetSnapshotIntervalBits(layout segment.Layout) uint8 {
+	return layout.SegmentBits + snapshotIntervalBits
+}
 
 // CountSnapshotIntervals returns how many intervals start after earlier and up to later, by index and by time.
-func (l Layout) CountSnapshotIntervals(earlier, later KeptSnapshot) (byIndex, byTime int64) {
+func CountSnapshotIntervals(layout segment.Layout, earlier, later KeptSnapshot) (byIndex, byTime int64) {
 	duration := certificate.Timestamp(snapshotIntervalDuration.Microseconds())
-	return int64(later.DigestIndex>>l.SnapshotIntervalBits() - earlier.DigestIndex>>l.SnapshotIntervalBits()), int64(later.Time/duration - earlier.Time/duration)
+	return int64(later.DigestIndex>>GetSnapshotIntervalBits(layout) - earlier.DigestIndex>>GetSnapshotIntervalBits(layout)), int64(later.Time/duration - earlier.Time/duration)
 }
 
 // KeptSnapshots is sorted by DigestIndex, and so by Time.
@@ -113,7 +116,7 @@ func (s *Store) NeedsSnapshot(candidate KeptSnapshot) bool {
 	current := s.view.Load()
 	before, rest := current.snapshots.Split(candidate.DigestIndex)
 	sharesInterval := func(other KeptSnapshot) bool {
-		byIndex, byTime := s.layout.CountSnapshotIntervals(other, candidate)
+		byIndex, byTime := CountSnapshotIntervals(s.layout, other, candidate)
 		return byIndex == 0 && byTime == 0
 	}
 	return candidate.DigestIndex >= current.start.minIndex && !slices.ContainsFunc(slices.Concat(before[max(len(before), 1)-1:], rest[:min(len(rest), 1)]), sharesInterval)
@@ -142,10 +145,10 @@ func (s *Store) PutSnapshot(kept KeptSnapshot, data []byte) error {
 func ReadSnapshotFile(fileSystem disk.FS, directory string, kept KeptSnapshot) ([]byte, error) {
 	data, err := disk.ReadFile(fileSystem, filepath.Join(directory, SnapshotsDirectory, kept.FileName()))
 	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil, fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	}
 	if err == nil && sha256.Sum256(data) != kept.Digest {
-		return nil, fmt.Errorf("%w: snapshot %s does not have its digest", ErrDamaged, kept.FileName())
+		return nil, fmt.Errorf("%w: snapshot %s does not have its digest", segment.ErrDamaged, kept.FileName())
 	}
 	return data, err
 }
@@ -154,7 +157,7 @@ func ReadSnapshotFile(fileSystem disk.FS, directory string, kept KeptSnapshot) (
 // computed again. Its file stays until then, since a read error may be transient.
 func (s *Store) ReadSnapshot(kept KeptSnapshot) ([]byte, error) {
 	data, err := ReadSnapshotFile(s.fileSystem, s.directory, kept)
-	if !errors.Is(err, ErrDamaged) {
+	if !errors.Is(err, segment.ErrDamaged) {
 		return data, err
 	}
 	s.snapshotMutex.Lock()
@@ -194,7 +197,7 @@ func (s *Store) ScrubSnapshots(ctx context.Context, throttle Throttle) error {
 	split := rand.IntN(len(snapshots) + 1)
 	for _, kept := range slices.Concat(snapshots[split:], snapshots[:split]) {
 		data, err := s.ReadSnapshot(kept)
-		if err == nil || errors.Is(err, ErrDamaged) {
+		if err == nil || errors.Is(err, segment.ErrDamaged) {
 			err = throttle(ctx, len(data))
 		}
 		if err != nil {

@@ -1,19 +1,11 @@
 package logstore
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
-
-// noFingerprint marks an entry that has no request key.
-const noFingerprint = 0
-
-// computeFingerprint returns 32 bits of key, never noFingerprint.
-func computeFingerprint(key certificate.RequestKey) uint32 {
-	return max(binary.BigEndian.Uint32(key[:]), noFingerprint+1)
-}
 
 // Lookup returns the indexes of the entries for a request: none, one, or a
 // pending entry and then its decision. idTime is the time in the request's ID.
@@ -23,8 +15,8 @@ func (r Reader) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 	reader := r.newCursor()
 	defer reader.close()
 	var indexes []uint64
-	fingerprint, lastTime := computeFingerprint(key), idTime.Add(certificate.RequestWindow)
-	for next := newTimeTarget(idTime.Add(-certificate.RequestWindow)); ; {
+	fingerprint, lastTime := segment.ComputeFingerprint(key), idTime.Add(certificate.RequestWindow)
+	for next := segment.NewTimeTarget(idTime.Add(-certificate.RequestWindow)); ; {
 		candidates, end, err := reader.findCandidates(next, fingerprint)
 		if errors.Is(err, ErrOutOfRange) {
 			return indexes, nil
@@ -37,7 +29,7 @@ func (r Reader) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 			if len(indexes) > 0 && index <= indexes[len(indexes)-1] {
 				continue
 			}
-			frame, err := reader.loadFrame(newIndexTarget(index))
+			frame, err := reader.loadFrame(segment.NewIndexTarget(index))
 			if err != nil {
 				return nil, err
 			}
@@ -52,25 +44,25 @@ func (r Reader) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 		if len(indexes) == 0 && end.Time > lastTime {
 			return nil, nil
 		}
-		next = newHeightTarget(end.BlockCount)
+		next = segment.NewHeightTarget(end.BlockCount)
 	}
 }
 
 // findCandidates searches the frame in memory or the segment that holds block.
 // It returns the indexes that have the fingerprint, and where the search ended.
-func (c *cursor) findCandidates(block target, fingerprint uint32) (indexes []uint64, end Position, err error) {
+func (c *cursor) findCandidates(block segment.Target, fingerprint uint32) (indexes []uint64, end segment.Position, err error) {
 	current := c.store.view.Load()
-	if !block.isBefore(current.open.End()) {
+	if !block.IsBefore(current.open.End()) {
 		return nil, end, ErrOutOfRange
 	}
 	var firstIndex uint64
 	if frame := current.findFrame(block); frame != nil {
-		indexes, firstIndex, end = findOffsets(frame.fingerprints, fingerprint), frame.FirstIndex(), frame.End()
+		indexes, firstIndex, end = segment.FindOffsets(frame.Fingerprints, fingerprint), frame.FirstIndex(), frame.End()
 	} else {
 		if err := c.seek(block); err != nil {
 			return nil, end, err
 		}
-		indexes, err = c.segment.index.findFingerprint(fingerprint)
+		indexes, err = c.segment.Index.FindFingerprint(fingerprint)
 		firstIndex, end, err = c.segment.Start.LogSize, c.segment.End, c.reportDamage(err)
 	}
 	return addToAll(indexes, firstIndex), end, err

@@ -13,11 +13,12 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // Options configures a Store. The zero value is the default.
 type Options struct {
-	Layout Layout
+	Layout segment.Layout
 	// Logger receives reports of damage. Nil discards them.
 	Logger *slog.Logger
 }
@@ -32,7 +33,7 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 		fileSystem: fileSystem,
 		directory:  directory,
 		genesis:    council.Genesis().Header(),
-		layout:     cmp.Or(options.Layout, DefaultLayout),
+		layout:     cmp.Or(options.Layout, segment.DefaultLayout),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damaged:    make(map[uint64]damage),
 
@@ -40,18 +41,18 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 	}
 	if err := store.open(genesisEntries, council.VerifyQC); err != nil {
 		if store.writer != nil {
-			err = errors.Join(err, store.writer.file.Close())
+			err = errors.Join(err, store.writer.File.Close())
 		}
 		return nil, fmt.Errorf("open log store %s: %w", directory, err)
 	}
 	return store, nil
 }
 
-func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error) {
-	if err := s.layout.validate(); err != nil {
+func (s *Store) open(genesisEntries [][]byte, verifyQC segment.VerifyQCFunc) (err error) {
+	if err := s.layout.Validate(); err != nil {
 		return err
 	}
-	s.cache, err = lru.New[Hash, *Frame](cachedFrameCount)
+	s.cache, err = lru.New[segment.Hash, *segment.Frame](cachedFrameCount)
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 		}
 	}
 	// A killed process may have left renames that are visible but not durable.
-	if err := errors.Join(s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)), s.removeIfPresent(s.getPath(restoreName))); err != nil {
+	if err := errors.Join(s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)), s.removeIfPresent(s.getPath(RestoreName))); err != nil {
 		return err
 	}
 	initial := &view{start: s.loadLogStart(), snapshots: s.loadSnapshots()}
@@ -78,30 +79,30 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 		return err
 	}
 	// The tail goes first: the frame that it replaces may be the active segment's last.
-	if err := s.writer.file.Sync(); err != nil {
+	if err := s.writer.File.Sync(); err != nil {
 		return err
 	}
-	if err := s.replaceTails(tails, &builder.open); err != nil {
+	if err := s.replaceTails(tails, &builder.Open); err != nil {
 		return err
 	}
 	if err := s.updateActiveStart(); err != nil {
 		return err
 	}
-	initial.active = s.writer.index
-	builder.publish(initial)
+	initial.active = s.writer.Index
+	initial.addBuilt(builder)
 	s.view.Store(initial)
 	s.loadDamage()
 	s.loadCopyVersions()
 	s.checkNewestFiles()
-	if initial.active.hasHole {
-		s.recordDamage(initial.active.SegmentRange, damage{}, errIndexHole)
+	if initial.active.HasHole {
+		s.recordDamage(initial.active.SegmentRange, damage{}, segment.ErrIndexHole)
 	}
 	if s.needsUnreadableTail() {
 		// That tail follows the frames after the tip, so they stay until they are written again.
 		s.tipDamage = fmt.Errorf("%s is unreadable", s.getPath(tailName))
 		return nil
 	}
-	return errors.Join(s.writer.file.Truncate(s.writer.index.getDataSize()), s.writer.file.Sync())
+	return errors.Join(s.writer.File.Truncate(s.writer.Index.GetDataSize()), s.writer.File.Sync())
 }
 
 func (s *Store) listSealed() ([]SealedSegment, error) {
@@ -111,9 +112,9 @@ func (s *Store) listSealed() ([]SealedSegment, error) {
 	}
 	segments := make([]SealedSegment, 0, len(names))
 	for _, name := range names {
-		if segmentRange, ok := parseName(name, segmentExtension); ok {
+		if segmentRange, ok := segment.ParseRangeName(name, segment.Extension); ok {
 			segments = append(segments, SealedSegment{SegmentRange: segmentRange})
-		} else if segmentRange, ok := parseName(name, indexExtension); ok {
+		} else if segmentRange, ok := segment.ParseRangeName(name, segment.IndexExtension); ok {
 			segments = append(segments, SealedSegment{SegmentRange: segmentRange, IsEvicted: true})
 		}
 	}
@@ -125,15 +126,15 @@ func (s *Store) listSealed() ([]SealedSegment, error) {
 
 // recoverTip sets s.writer and returns the open frame. If the files after the
 // sealed segments hold no certified block, it unseals segments until one does.
-func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, verifyQC VerifyQCFunc) (*frameBuilder, error) {
+func (s *Store) recoverTip(initial *view, tail *segment.Frame, genesisEntries [][]byte, verifyQC segment.VerifyQCFunc) (*segment.FrameBuilder, error) {
 	for {
 		sealedEnd := initial.getSealedEnd()
-		countBlocks := func() uint64 { return max(s.writer.index.End.BlockCount, sealedEnd.BlockCount) }
+		countBlocks := func() uint64 { return max(s.writer.Index.End.BlockCount, sealedEnd.BlockCount) }
 		scan, err := s.scanActive(sealedEnd, tail)
 		if err != nil {
 			return nil, err
 		}
-		scan.prefixSize = s.writer.index.getDataSize()
+		scan.prefixSize = s.writer.Index.GetDataSize()
 		// Invalid bytes after the start of the tail's frame are a torn write.
 		if tail == nil || tail.FirstHeight() > countBlocks() && (!s.isNextFrame(sealedEnd, scan.last, tail) || disk.IsUnreadable(scan.stopReason)) {
 			if err := s.scanAfterDamage(&scan, sealedEnd, tail, verifyQC); err != nil {
@@ -141,7 +142,7 @@ func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, 
 			}
 		}
 		s.scannedBlockCount = countBlocks()
-		isTailNext := tail != nil && (s.isNextFrame(sealedEnd, scan.last, tail) || s.writer.index.isFollowedBy(tail))
+		isTailNext := tail != nil && (s.isNextFrame(sealedEnd, scan.last, tail) || s.writer.Index.IsFollowedBy(tail))
 		if tail != nil && !isTailNext && tail.FirstHeight() > countBlocks() {
 			err, tail = s.preserveDamaged(tail, scan.stopReason), nil
 		} else {
@@ -154,14 +155,14 @@ func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, 
 			return s.reopenFrame(tail)
 		}
 		if scan.certified != nil {
-			s.writer.index = scan.beforeCertified
+			s.writer.Index = scan.beforeCertified
 			return s.reopenFrame(scan.certified)
 		}
 		if len(initial.sealed) == 0 {
-			s.writer.index = memoryIndex{}
-			return newGenesisBuilder(s.layout, s.genesis, genesisEntries)
+			s.writer.Index = segment.MemoryIndex{}
+			return segment.NewGenesisBuilder(s.layout, s.genesis, genesisEntries)
 		}
-		err, s.writer = s.writer.file.Close(), nil
+		err, s.writer = s.writer.File.Close(), nil
 		if err = errors.Join(err, s.unsealSegment(initial.sealed[len(initial.sealed)-1])); err != nil {
 			return nil, err
 		}
@@ -169,25 +170,22 @@ func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, 
 	}
 }
 
-// hasTip reports whether the log can end in f.
-func (f *Frame) hasTip() bool { return f.isGenesis() || f.Certified != nil }
-
 // parseOwnFrame parses and indexes a stored frame.
-func (s *Store) parseOwnFrame(data []byte) (*Frame, error) {
-	frame, err := ParseFrame(data)
+func (s *Store) parseOwnFrame(data []byte) (*segment.Frame, error) {
+	frame, err := segment.ParseFrame(data)
 	if err != nil {
 		return nil, err
 	}
 	if frame.Last.CouncilID != s.genesis.CouncilID {
 		return nil, fmt.Errorf("it holds the log of council %s, expected %s", frame.Last.CouncilID, s.genesis.CouncilID)
 	}
-	return frame, frame.buildIndex()
+	return frame, frame.BuildIndex()
 }
 
 // isNextFrame reports whether frame follows previous in the active segment,
 // or can be its first frame if previous is nil.
-func (s *Store) isNextFrame(sealedEnd Position, previous, frame *Frame) bool {
-	return frame.FirstHeight() >= sealedEnd.BlockCount && s.layout.checkBoundaries(previous, frame) == nil
+func (s *Store) isNextFrame(sealedEnd segment.Position, previous, frame *segment.Frame) bool {
+	return frame.FirstHeight() >= sealedEnd.BlockCount && s.layout.CheckBoundaries(previous, frame) == nil
 }
 
 // GetTipDamage returns the damage for which Open moved the tip back, or nil.

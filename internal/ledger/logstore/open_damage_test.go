@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -52,9 +53,9 @@ func (f *fixture) requireTip(store *Store) {
 // newDamagedDisk returns a filled disk with a flipped bit at byteOffset of each given frame of the active segment.
 func (f *fixture) newDamagedDisk(byteOffset int64, ordinals ...int) *memdisk.Disk {
 	fileSystem := f.newFilledDisk()
-	starts := append([]frameRecord{{}}, f.open(fileSystem).view.Load().active.frames...)
+	starts := append([]segment.FrameRecord{{}}, f.open(fileSystem).view.Load().active.Frames...)
 	for _, ordinal := range ordinals {
-		require.NoError(f.t, fileSystem.FlipBit(filepath.Join(testDirectory, activeName), starts[ordinal].endOffset+byteOffset, 0))
+		require.NoError(f.t, fileSystem.FlipBit(filepath.Join(testDirectory, activeName), starts[ordinal].EndOffset+byteOffset, 0))
 	}
 	return fileSystem
 }
@@ -129,7 +130,7 @@ func TestStoresWithDamagedActiveSegmentsRepairEachOther(t *testing.T) {
 	for _, logSize := range []int{55, 115} {
 		f := newFixture(t, smallLayout, 1).grow(logSize, 3)
 		var ordinals [2][]int
-		for ordinal := range f.open(f.newFilledDisk()).view.Load().active.frames {
+		for ordinal := range f.open(f.newFilledDisk()).view.Load().active.Frames {
 			ordinals[ordinal%2] = append(ordinals[ordinal%2], ordinal)
 		}
 		for _, byteOffset := range []int64{0, 7, 100} { // the magic, the length and the body
@@ -162,17 +163,17 @@ func TestFramesAfterDamageSurviveWithoutATail(t *testing.T) {
 
 func TestSegmentSealedBeforeItsRepairStaysDamaged(t *testing.T) {
 	for _, isTransient := range []bool{false, true} {
-		f := newFixture(t, Layout{FrameBits: 7, SegmentBits: 10}, 1).grow(700, 20)
-		ordinal := slices.IndexFunc(f.open(f.newFilledDisk()).view.Load().active.frames, func(record frameRecord) bool { return record.end.LogSize >= TileWidth })
+		f := newFixture(t, segment.Layout{FrameBits: 7, SegmentBits: 10}, 1).grow(700, 20)
+		ordinal := slices.IndexFunc(f.open(f.newFilledDisk()).view.Load().active.Frames, func(record segment.FrameRecord) bool { return record.End.LogSize >= segment.TileWidth })
 		fileSystem := f.newDamagedDisk(100, ordinal) // it completes the first stored Merkle node
 		store := f.open(fileSystem)
 		f.requireTip(store)
 		if isTransient {
-			require.NoError(t, fileSystem.FlipBit(filepath.Join(testDirectory, activeName), store.view.Load().active.frames[ordinal-1].endOffset+100, 0))
+			require.NoError(t, fileSystem.FlipBit(filepath.Join(testDirectory, activeName), store.view.Load().active.Frames[ordinal-1].EndOffset+100, 0))
 		}
 		f.grow(1800, 20).fill(store)
 		f.requireNoWrongAnswer(f.open(fileSystem))
-		if _, err := f.open(fileSystem).ReadHashes(tileHeight, 0, 1); !errors.Is(err, ErrDamaged) {
+		if _, err := f.open(fileSystem).ReadHashes(segment.TileHeight, 0, 1); !errors.Is(err, segment.ErrDamaged) {
 			t.Errorf("ReadHashes() = %v, expected ErrDamaged", err)
 		}
 		store = f.open(fileSystem)
@@ -187,15 +188,15 @@ func TestForgedFrameWithinDamageIsIgnored(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(115, 3)
 	fileSystem, path := f.newFilledDisk(), filepath.Join(testDirectory, activeName)
 	peer := f.open(fileSystem.Clone(1))
-	records, data := peer.view.Load().active.frames, readFile(t, fileSystem, path)
-	forged := readFrame(t, peer, records[1].end.BlockCount)
+	records, data := peer.view.Load().active.Frames, readFile(t, fileSystem, path)
+	forged := readFrame(t, peer, records[1].End.BlockCount)
 	forged.Certified.QC.View++
-	clear(data[records[0].endOffset:records[3].endOffset])
-	copy(data[records[0].endOffset+50:], forged.Encode())
+	clear(data[records[0].EndOffset:records[3].EndOffset])
+	copy(data[records[0].EndOffset+50:], forged.Encode())
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, path, data))
 	store := f.open(fileSystem)
 	f.requireTip(store)
-	if _, err := fetchFrame(t.Context(), store, forged.FirstHeight()); !errors.Is(err, ErrDamaged) {
+	if _, err := fetchFrame(t.Context(), store, forged.FirstHeight()); !errors.Is(err, segment.ErrDamaged) {
 		t.Errorf("a read of the forged frame gives %v, expected ErrDamaged", err)
 	}
 }
@@ -203,9 +204,9 @@ func TestForgedFrameWithinDamageIsIgnored(t *testing.T) {
 func TestEachUnusableActiveSegmentIsKeptWithoutReadingIt(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(100, 3)
 	fileSystem := f.newFilledDisk()
-	for _, name := range []string{damagedName, damagedName + "-1"} {
+	for _, name := range []string{DamagedName, DamagedName + "-1"} {
 		expected := readFile(t, fileSystem, filepath.Join(testDirectory, activeName))
-		require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0]))
+		require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segment.Extension)[0]))
 		faulty := &readFaultFS{fileSystem, []string{activeName}, math.MaxInt}
 		store := f.open(faulty)
 		faulty.failureCount = 0

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // unreadableTailPrefix starts the name of a tail file whose read failed. The error may be
@@ -16,7 +17,7 @@ const unreadableTailPrefix = tailName + "-unreadable"
 // tailFiles is the result of reading every tail file.
 type tailFiles struct {
 	// latest is the valid frame with the highest tip, or nil.
-	latest *Frame
+	latest *segment.Frame
 	// readableNames omits tailName.
 	readableNames, unreadableNames []string
 }
@@ -37,7 +38,7 @@ func (s *Store) readTails() (tails tailFiles, err error) {
 			s.logger.Warn("log store tail is unreadable; it is kept, and its blocks will be fetched again", "error", err)
 			tails.unreadableNames = append(tails.unreadableNames, name)
 			continue
-		case errors.Is(err, ErrDamaged):
+		case errors.Is(err, segment.ErrDamaged):
 			s.logger.Warn("log store tail is damaged; its blocks will be fetched again", "error", err)
 			s.tipDamage = fmt.Errorf("%s holds no valid frame", s.getPath(name))
 		case err != nil:
@@ -52,20 +53,20 @@ func (s *Store) readTails() (tails tailFiles, err error) {
 	return tails, nil
 }
 
-func (s *Store) readTail(name string) (*Frame, error) {
+func (s *Store) readTail(name string) (*segment.Frame, error) {
 	data, err := disk.ReadFile(s.fileSystem, s.getPath(name))
 	if err != nil {
 		return nil, err
 	}
 	tail, err := s.parseOwnFrame(data)
-	if err == nil && !tail.hasTip() {
-		err = fmt.Errorf("%w: the frame in %s has no QC", ErrDamaged, name)
+	if err == nil && !tail.HasTip() {
+		err = fmt.Errorf("%w: the frame in %s has no QC", segment.ErrDamaged, name)
 	}
 	return tail, err
 }
 
 // replaceTails makes open the only readable tail, and overwrites no unreadable one.
-func (s *Store) replaceTails(tails tailFiles, open *Frame) error {
+func (s *Store) replaceTails(tails tailFiles, open *segment.Frame) error {
 	s.unreadableTailNames = tails.unreadableNames
 	if index := slices.Index(s.unreadableTailNames, tailName); index >= 0 {
 		name := findUnusedName(unreadableTailPrefix, slices.Concat(tails.unreadableNames, tails.readableNames))

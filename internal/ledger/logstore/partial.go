@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // partialNameFormat names the frames of a segment that AppendAfterGap has left incomplete, by their last height.
@@ -20,22 +21,22 @@ func parsePartialName(name string) (lastHeight uint64, isPartial bool) {
 
 // preservePartial closes the active file, and moves it and the open frame to a partial
 // segment. No peer may have those blocks any more.
-func (s *Store) preservePartial(open *Frame) error {
-	if open.isGenesis() && len(s.unreadableTailNames) == 0 {
-		return errors.Join(s.writer.file.Close(), s.fileSystem.Remove(s.getPath(activeName)))
+func (s *Store) preservePartial(open *segment.Frame) error {
+	if open.IsGenesis() && len(s.unreadableTailNames) == 0 {
+		return errors.Join(s.writer.File.Close(), s.fileSystem.Remove(s.getPath(activeName)))
 	}
 	names, err := s.fileSystem.List(s.directory)
 	if err != nil {
 		return err
 	}
-	size, err := s.writer.file.Size()
+	size, err := s.writer.File.Size()
 	if err != nil {
 		return err
 	}
-	if _, err := s.writer.file.WriteAt(open.Encode(), size); err != nil {
+	if _, err := s.writer.File.WriteAt(open.Encode(), size); err != nil {
 		return err
 	}
-	if err := errors.Join(s.writer.file.Sync(), s.writer.file.Close()); err != nil {
+	if err := errors.Join(s.writer.File.Sync(), s.writer.File.Close()); err != nil {
 		return err
 	}
 	path := s.getPath(findUnusedName(fmt.Sprintf(partialNameFormat, open.Last.Height), names))
@@ -44,10 +45,10 @@ func (s *Store) preservePartial(open *Frame) error {
 }
 
 // removePartials deletes the partial segments that restored replaces.
-func (s *Store) removePartials(restored SegmentRange) error {
+func (s *Store) removePartials(restored segment.SegmentRange) error {
 	names, err := s.fileSystem.List(s.directory)
 	for _, name := range names {
-		if height, isPartial := parsePartialName(name); isPartial && newHeightTarget(height).isWithin(restored.Start, restored.End) {
+		if height, isPartial := parsePartialName(name); isPartial && segment.NewHeightTarget(height).IsWithin(restored.Start, restored.End) {
 			s.partialIndexes.Delete(name)
 			err = errors.Join(err, s.removeIfPresent(s.getPath(name)), s.fileSystem.SyncDirectory(s.directory))
 		}
@@ -64,7 +65,7 @@ func (s *Store) scanPartials(ctx context.Context, height, lastHeight uint64, yie
 			continue
 		}
 		isComplete := false
-		err = cmp.Or(s.scanPartial(name, height, func(data []byte, end Position) bool {
+		err = cmp.Or(s.scanPartial(name, height, func(data []byte, end segment.Position) bool {
 			height = end.BlockCount
 			isComplete = !yield(data, nil) || height > lastHeight
 			return !isComplete && ctx.Err() == nil
@@ -73,11 +74,11 @@ func (s *Store) scanPartials(ctx context.Context, height, lastHeight uint64, yie
 			return nil
 		}
 	}
-	return cmp.Or(ctx.Err(), errors.Join(s.view.Load().explainAbsence(newHeightTarget(height)), err))
+	return cmp.Or(ctx.Err(), errors.Join(s.view.Load().explainAbsence(segment.NewHeightTarget(height)), err))
 }
 
 // scanPartial calls visit for the frames of one partial segment from height on, until it returns false.
-func (s *Store) scanPartial(name string, height uint64, visit func(data []byte, end Position) bool) error {
+func (s *Store) scanPartial(name string, height uint64, visit func(data []byte, end segment.Position) bool) error {
 	file, err := s.fileSystem.OpenFile(s.getPath(name), os.O_RDONLY)
 	if err != nil {
 		return err
@@ -87,42 +88,42 @@ func (s *Store) scanPartial(name string, height uint64, visit func(data []byte, 
 	if err != nil {
 		return err
 	}
-	segment := Segment{SegmentRange: index.SegmentRange, data: file, index: index}
+	openedSegment := segment.Segment{SegmentRange: index.SegmentRange, Data: file, Index: index}
 	var data []byte
-	for newHeightTarget(height).isWithin(index.Start, index.End) {
-		location, err := segment.locateFrame(newHeightTarget(height))
+	for segment.NewHeightTarget(height).IsWithin(index.Start, index.End) {
+		location, err := openedSegment.LocateFrame(segment.NewHeightTarget(height))
 		if err == nil {
-			data, err = segment.readEncoded(location, data)
+			data, err = openedSegment.ReadEncoded(location, data)
 		}
-		if err != nil || !visit(data, location.end) {
+		if err != nil || !visit(data, location.End) {
 			return err
 		}
-		height = location.end.BlockCount
+		height = location.End.BlockCount
 	}
 	return nil
 }
 
 // loadPartialIndex returns an index that only locates frames. It ends before the first
 // damaged one, since a search beyond that could find a frame within an entry.
-func (s *Store) loadPartialIndex(name string, file disk.File) (*memoryIndex, error) {
+func (s *Store) loadPartialIndex(name string, file disk.File) (*segment.MemoryIndex, error) {
 	s.partialMutex.Lock()
 	defer s.partialMutex.Unlock()
 	if index, found := s.partialIndexes.Load(name); found {
-		return index.(*memoryIndex), nil
+		return index.(*segment.MemoryIndex), nil
 	}
-	reader, err := newFileReader(file)
+	reader, err := segment.NewFileReader(file)
 	if err != nil {
 		return nil, err
 	}
-	for index, frame := new(memoryIndex), new(Frame); ; {
-		data, err := ReadFrame(reader)
-		if checkReadable(err) != nil {
+	for index, frame := new(segment.MemoryIndex), new(segment.Frame); ; {
+		data, err := segment.ReadFrame(reader)
+		if segment.CheckReadable(err) != nil {
 			return nil, err
 		}
-		if err != nil || frame.Parse(data) != nil || !index.isEmpty() && !index.isFollowedBy(frame) {
+		if err != nil || frame.Parse(data) != nil || !index.IsEmpty() && !index.IsFollowedBy(frame) {
 			s.partialIndexes.Store(name, index)
 			return index, nil
 		}
-		index.addRecord(frame, len(data))
+		index.AddRecord(frame, len(data))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -15,7 +16,7 @@ func listPartialHeights(t *testing.T, fileSystem *memdisk.Disk) map[uint64]bool 
 	heights := map[uint64]bool{}
 	for _, path := range listFiles(fileSystem, "partial-") {
 		for reader := bytes.NewReader(readFile(t, fileSystem, path)); reader.Len() > 0; {
-			for _, block := range require.Value(require.Value(ParseFrame(require.Value(ReadFrame(reader)))).Blocks()) {
+			for _, block := range require.Value(require.Value(segment.ParseFrame(require.Value(segment.ReadFrame(reader)))).Blocks()) {
 				heights[block.Height] = true
 			}
 		}
@@ -26,7 +27,7 @@ func listPartialHeights(t *testing.T, fileSystem *memdisk.Disk) map[uint64]bool 
 // openLagging returns a store with a sealed segment and two frames in its active file.
 func (f *fixture) openLagging(fileSystem *memdisk.Disk) *Store {
 	store := f.open(fileSystem)
-	for i := 0; len(store.ListSealed()) == 0 || store.writer.index.countFrames() < 2; i++ {
+	for i := 0; len(store.ListSealed()) == 0 || store.writer.Index.CountFrames() < 2; i++ {
 		require.NoError(f.t, store.Append(f.commits[i].blocks, &f.commits[i].qc))
 		require.Value(store.Sync())
 	}
@@ -80,14 +81,14 @@ func TestPartialSegmentIsDownloadedOnceBesideAnotherLostSegment(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(600, 3)
 	peer, store := f.open(f.newFilledDisk()), f.open(f.newFilledDisk())
 	lost := []SealedSegment{store.ListSealed()[0], store.ListSealed()[2]}
-	store.SetArchive(alteredSource{peer, func(*Frame) bool { return false }}, f.verifyQC)
-	for _, segment := range lost {
-		require.NoError(t, store.Evict(t.Context(), segment.SegmentRange, f.newArchivedCopy(peer, peer)))
-		store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, ErrUnavailable)
+	store.SetArchive(alteredSource{peer, func(*segment.Frame) bool { return false }}, f.verifyQC)
+	for _, sealedSegment := range lost {
+		require.NoError(t, store.Evict(t.Context(), sealedSegment.SegmentRange, f.newArchivedCopy(peer, peer)))
+		store.ReportDamagedCopy(sealedSegment.SegmentRange, sealedSegment.Start.BlockCount, segment.ErrUnavailable)
 	}
 	for attempt := range 3 {
 		frameCount := 0
-		partial := alteredSource{peer, func(frame *Frame) bool {
+		partial := alteredSource{peer, func(frame *segment.Frame) bool {
 			isServed := frame.FirstHeight() == lost[0].Start.BlockCount
 			if isServed {
 				frameCount++
@@ -95,7 +96,7 @@ func TestPartialSegmentIsDownloadedOnceBesideAnotherLostSegment(t *testing.T) {
 			return isServed
 		}}
 		for _, gap := range store.Gaps() {
-			if err := store.Restore(t.Context(), gap, partial, f.verifyQC); !errors.Is(err, ErrUnavailable) {
+			if err := store.Restore(t.Context(), gap, partial, f.verifyQC); !errors.Is(err, segment.ErrUnavailable) {
 				t.Fatalf("Restore = %v, expected ErrUnavailable", err)
 			}
 		}
@@ -121,7 +122,7 @@ func TestPartialSegmentIsServed(t *testing.T) {
 	expected := require.Value(collectFrames(tipHeight))
 	require.NoError(t, f.skipTo(store, f.open(f.newFilledDisk()), f.Tip.Height))
 	for range 2 {
-		for lastHeight, expectedErr := range map[uint64]error{tipHeight: nil, f.Tip.Height: ErrUnavailable} {
+		for lastHeight, expectedErr := range map[uint64]error{tipHeight: nil, f.Tip.Height: segment.ErrUnavailable} {
 			if frames, err := collectFrames(lastHeight); !errors.Is(err, expectedErr) || !slices.EqualFunc(frames, expected, bytes.Equal) {
 				t.Errorf("up to height %d: %d frames and error %v, expected the %d earlier frames and %v", lastHeight, len(frames), err, len(expected), expectedErr)
 			}

@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // maxReadEntryCount bounds one call of ReadEntries.
@@ -19,7 +20,7 @@ type Source interface {
 	// FindSegment returns the first height of the segment that holds height.
 	FindSegment(ctx context.Context, height uint64) (firstHeight uint64, err error)
 	// ReadFrames yields, in order, the frames that hold the blocks from
-	// firstHeight to lastHeight inclusive. It ends early at the end of the
+	// FirstHeight to lastHeight inclusive. It ends early at the end of the
 	// source's log, and after an error. Each frame may overwrite the previous one.
 	ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error]
 }
@@ -29,7 +30,7 @@ func fetchFrame(ctx context.Context, source Source, height uint64) ([]byte, erro
 	for data, err := range source.ReadFrames(ctx, height, height) {
 		return data, err
 	}
-	return nil, fmt.Errorf("the source has no frame for height %d: %w", height, ErrUnavailable)
+	return nil, fmt.Errorf("the source has no frame for height %d: %w", height, segment.ErrUnavailable)
 }
 
 // FindSegment implements Source.
@@ -38,12 +39,12 @@ func (s *Store) FindSegment(_ context.Context, height uint64) (firstHeight uint6
 	if height > current.open.Last.Height {
 		return 0, fmt.Errorf("height %d: %w", height, ErrOutOfRange)
 	}
-	if segment, found := current.findWritten(newHeightTarget(height)); found {
+	if segment, found := current.findWritten(segment.NewHeightTarget(height)); found {
 		return segment.Start.BlockCount, nil
 	}
 	unwritten := current.listUnwritten()
 	if height < unwritten[0].FirstHeight() {
-		return 0, fmt.Errorf("height %d: %w", height, ErrUnavailable)
+		return 0, fmt.Errorf("height %d: %w", height, segment.ErrUnavailable)
 	}
 	firstHeight = current.active.Start.BlockCount
 	for _, frame := range unwritten {
@@ -76,7 +77,7 @@ func (s *Store) ScanFrames(ctx context.Context, firstHeight, lastHeight uint64) 
 			if height > current.open.Last.Height {
 				return
 			}
-			if current.isInGap(newHeightTarget(height)) {
+			if current.isInGap(segment.NewHeightTarget(height)) {
 				if err := s.scanPartials(ctx, height, lastHeight, yield); err != nil {
 					yield(nil, err)
 				}
@@ -92,21 +93,21 @@ func (s *Store) ScanFrames(ctx context.Context, firstHeight, lastHeight uint64) 
 }
 
 // readForTransfer prefers the stored form of a frame to compressing it again.
-func (c *cursor) readForTransfer(current *view, height uint64) ([]byte, Position, error) {
+func (c *cursor) readForTransfer(current *view, height uint64) ([]byte, segment.Position, error) {
 	if err := c.ctx.Err(); err != nil {
-		return nil, Position{}, err
+		return nil, segment.Position{}, err
 	}
-	if _, isWritten := current.findWritten(newHeightTarget(height)); !isWritten {
-		if frame := current.findFrame(newHeightTarget(height)); frame != nil {
+	if _, isWritten := current.findWritten(segment.NewHeightTarget(height)); !isWritten {
+		if frame := current.findFrame(segment.NewHeightTarget(height)); frame != nil {
 			return frame.Encode(), frame.End(), nil
 		}
 	}
-	location, err := c.locateFrame(newHeightTarget(height))
+	location, err := c.locateFrame(segment.NewHeightTarget(height))
 	if err != nil {
-		return nil, Position{}, err
+		return nil, segment.Position{}, err
 	}
 	data, err := c.readEncoded(location)
-	return data, location.end, err
+	return data, location.End, err
 }
 
 // ScanBlocks calls visit for each block from fromHeight to the current tip,
@@ -134,10 +135,10 @@ func (s *Store) ScanBlocks(fromHeight uint64, visit func(*certificate.Block) err
 
 // readBlocks returns the blocks of the frame that holds height. It bypasses the cache.
 func (c *cursor) readBlocks(height uint64) ([]*certificate.Block, error) {
-	if frame := c.store.view.Load().findFrame(newHeightTarget(height)); frame != nil {
+	if frame := c.store.view.Load().findFrame(segment.NewHeightTarget(height)); frame != nil {
 		return frame.Blocks()
 	}
-	location, err := c.locateFrame(newHeightTarget(height))
+	location, err := c.locateFrame(segment.NewHeightTarget(height))
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +160,7 @@ func (r Reader) ReadEntries(start, end uint64) ([][]byte, error) {
 	defer reader.close()
 	entries := make([][]byte, 0, end-start)
 	for index := start; index < end; {
-		frame, err := reader.loadFrame(newIndexTarget(index))
+		frame, err := reader.loadFrame(segment.NewIndexTarget(index))
 		if err != nil {
 			return nil, err
 		}
@@ -172,31 +173,33 @@ func (r Reader) ReadEntries(start, end uint64) ([][]byte, error) {
 
 // FindHeight returns the height of the block that holds the entry at index.
 func (s *Store) FindHeight(index uint64) (uint64, error) {
-	frame, err := s.loadFrame(newIndexTarget(index))
+	frame, err := s.loadFrame(segment.NewIndexTarget(index))
 	if err != nil {
 		return 0, err
 	}
-	return frame.FirstHeight() + uint64(frame.findBlock(newIndexTarget(index))), nil
+	return frame.FirstHeight() + uint64(frame.FindBlock(segment.NewIndexTarget(index))), nil
 }
 
 // FindPosition returns the position before the first block at or after
 // timestamp, or the end of the log if there is none.
-func (r Reader) FindPosition(timestamp certificate.Timestamp) (Position, error) {
-	block, end := newTimeTarget(timestamp), r.store.view.Load().open.End()
-	if !block.isBefore(end) {
+func (r Reader) FindPosition(timestamp certificate.Timestamp) (segment.Position, error) {
+	block, end := segment.NewTimeTarget(timestamp), r.store.view.Load().open.End()
+	if !block.IsBefore(end) {
 		return end, nil
 	}
 	reader := r.newCursor()
 	defer reader.close()
 	frame, err := reader.loadFrame(block)
 	if err != nil {
-		return Position{}, err
+		return segment.Position{}, err
 	}
-	if ordinal := frame.findBlock(block); ordinal > 0 {
-		return frame.getBlockEnd(ordinal - 1), nil
+	if ordinal := frame.FindBlock(block); ordinal > 0 {
+		return frame.GetBlockEnd(ordinal - 1), nil
 	}
 	return frame.Start(), nil
 }
 
 // IsMissing reports whether err means that another member may have the data.
-func IsMissing(err error) bool { return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDamaged) }
+func IsMissing(err error) bool {
+	return errors.Is(err, segment.ErrUnavailable) || errors.Is(err, segment.ErrDamaged)
+}

@@ -5,10 +5,11 @@ import (
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // ErrArchiveFailed is ErrUnavailable for evicted data that the archive may still supply later.
-var ErrArchiveFailed = fmt.Errorf("%w", ErrUnavailable)
+var ErrArchiveFailed = fmt.Errorf("%w", segment.ErrUnavailable)
 
 // ArchiveGate calls fetch, which waits for the archive. Its error fails the read.
 type ArchiveGate func(fetch func()) error
@@ -33,7 +34,7 @@ func (s *Store) Prove(index uint64) (*certificate.Certificate, error) {
 }
 
 // ReadHashes is Reader.ReadHashes without a context.
-func (s *Store) ReadHashes(level int, start, end uint64) ([]Hash, error) {
+func (s *Store) ReadHashes(level int, start, end uint64) ([]segment.Hash, error) {
 	return s.newBackgroundReader().ReadHashes(level, start, end)
 }
 
@@ -48,11 +49,11 @@ func (s *Store) ReadEntries(start, end uint64) ([][]byte, error) {
 }
 
 // FindPosition is Reader.FindPosition without a context.
-func (s *Store) FindPosition(timestamp certificate.Timestamp) (Position, error) {
+func (s *Store) FindPosition(timestamp certificate.Timestamp) (segment.Position, error) {
 	return s.newBackgroundReader().FindPosition(timestamp)
 }
 
 // FindCitations is Reader.FindCitations without a gate.
-func (s *Store) FindCitations(ctx context.Context, key certificate.RequestKey, startIndex uint64) (indexes []uint64, end Position, err error) {
+func (s *Store) FindCitations(ctx context.Context, key certificate.RequestKey, startIndex uint64) (indexes []uint64, end segment.Position, err error) {
 	return s.NewReader(ctx, nil).FindCitations(key, startIndex)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // Restore fetches the last segment of a missing gap, the damaged frames of a damaged
@@ -26,7 +27,7 @@ func (s *Store) Restore(ctx context.Context, gap Gap, source Source, verifyQC fu
 
 // RestoreBefore is Restore for the segment before successor, a frame in a
 // missing gap that the caller has authenticated. It divides the gap in two.
-func (s *Store) RestoreBefore(ctx context.Context, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
+func (s *Store) RestoreBefore(ctx context.Context, successor *segment.Frame, source Source, verifyQC segment.VerifyQCFunc) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
 	height := successor.FirstHeight()
@@ -46,10 +47,10 @@ func (s *Store) GetResumeHeight(gap Gap) uint64 {
 	if s.interrupted == nil || !s.interrupted.gap.isSameAs(gap) {
 		return 0
 	}
-	return s.interrupted.nextHeight
+	return s.interrupted.NextHeight
 }
 
-func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
+func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *segment.Frame, source Source, verifyQC segment.VerifyQCFunc) error {
 	isResumed := s.interrupted != nil && s.interrupted.gap.isSameAs(gap)
 	err := s.runRestoration(ctx, gap, successor, source, verifyQC)
 	if err != nil && isResumed && s.interrupted == nil {
@@ -59,7 +60,7 @@ func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *Frame, sourc
 	return err
 }
 
-func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
+func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *segment.Frame, source Source, verifyQC segment.VerifyQCFunc) error {
 	job, err := s.openRestoration(gap)
 	if err != nil {
 		return err
@@ -67,7 +68,7 @@ func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, s
 	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
 	job.successor = successor
 	job.lastHash = job.readLastHash()
-	if job.lastHash == (Hash{}) {
+	if job.lastHash == (segment.Hash{}) {
 		err = job.fetchEvictedSuccessor(gap.LastHeight + 1)
 	}
 	switch {
@@ -81,11 +82,11 @@ func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, s
 	if job.close(); job.writer == nil {
 		return err
 	}
-	if err = errors.Join(err, job.writer.file.Close()); job.canResume && job.last != nil {
+	if err = errors.Join(err, job.writer.File.Close()); job.canResume && job.Last != nil {
 		s.interrupted = job
 		return err
 	}
-	return errors.Join(err, s.removeIfPresent(s.getPath(restoreName)))
+	return errors.Join(err, s.removeIfPresent(s.getPath(RestoreName)))
 }
 
 // isSameAs ignores the end of a damaged segment, which may grow.
@@ -97,29 +98,29 @@ func (g Gap) isSameAs(other Gap) bool {
 func (s *Store) openRestoration(gap Gap) (job *restoration, err error) {
 	job, s.interrupted = s.interrupted, nil
 	if job != nil && job.gap.isSameAs(gap) {
-		job.writer.file, err = s.fileSystem.OpenFile(s.getPath(restoreName), os.O_RDWR)
+		job.writer.File, err = s.fileSystem.OpenFile(s.getPath(RestoreName), os.O_RDWR)
 		return job, err
 	}
-	job = &restoration{gap: gap, frameSequence: frameSequence{layout: s.layout, nextHeight: gap.FirstHeight}}
-	job.writer, err = createSegment(s.fileSystem, s.getPath(restoreName))
+	job = &restoration{gap: gap, FrameSequence: segment.FrameSequence{Layout: s.layout, NextHeight: gap.FirstHeight}}
+	job.writer, err = segment.CreateWriter(s.fileSystem, s.getPath(RestoreName))
 	return job, err
 }
 
 // restoration writes a replacement segment to a temporary file.
 type restoration struct {
 	*cursor
-	frameSequence
+	segment.FrameSequence
 	gap      Gap
 	source   Source
 	verifyQC func(*certificate.CertifiedHeader) error
 	// successor is the authentic frame after gap, or nil if the store holds it.
-	successor *Frame
-	// lastHash is that of the last header of gap according to the local index, or zero.
-	lastHash Hash
+	successor *segment.Frame
+	// LastHash is that of the last header of gap according to the local index, or zero.
+	lastHash segment.Hash
 	// writer is nil once the store owns it.
-	writer *segmentWriter
+	writer *segment.Writer
 	// fetched is reused for every frame from source.
-	fetched       Frame
+	fetched       segment.Frame
 	unsyncedBytes int
 	// canResume means that the source failed, and no verification.
 	canResume bool
@@ -135,22 +136,22 @@ func (r *restoration) recordSourceFailure(err error) error {
 
 // readLastHash returns the hash of the last header of a sealed segment under repair, or zero if its index is unusable.
 // With it the repair needs no next segment, which the source may have evicted to an archive that is lost.
-func (r *restoration) readLastHash() Hash {
-	segment, isSealed := r.store.view.Load().findSealed(newHeightTarget(r.gap.FirstHeight))
+func (r *restoration) readLastHash() segment.Hash {
+	sealedSegment, isSealed := r.store.view.Load().findSealed(segment.NewHeightTarget(r.gap.FirstHeight))
 	if !isSealed {
-		return Hash{}
+		return segment.Hash{}
 	}
-	location, err := r.locateFrame(newHeightTarget(segment.End.BlockCount - 1))
+	location, err := r.locateFrame(segment.NewHeightTarget(sealedSegment.End.BlockCount - 1))
 	if err != nil {
-		return Hash{}
+		return segment.Hash{}
 	}
-	return location.lastHash
+	return location.LastHash
 }
 
 // fetchEvictedSuccessor sets r.successor if an evicted segment starts at height. The local
 // index authenticates the source's frame, so the archive is needed only if the source lacks it.
 func (r *restoration) fetchEvictedSuccessor(height uint64) error {
-	block := newHeightTarget(height)
+	block := segment.NewHeightTarget(height)
 	if next, _ := r.store.view.Load().findSealed(block); !next.IsEvicted || next.Start.BlockCount != height {
 		return nil
 	}
@@ -160,10 +161,10 @@ func (r *restoration) fetchEvictedSuccessor(height uint64) error {
 	}
 	data, sourceErr := fetchFrame(r.ctx, r.source, height)
 	if sourceErr == nil {
-		sourceErr = verifyExpectedFrame(data, location.frameRecord, r.verifyQC)
+		sourceErr = verifyExpectedFrame(data, location.FrameRecord, r.verifyQC)
 	}
 	if sourceErr == nil {
-		r.successor, err = ParseFrame(data)
+		r.successor, err = segment.ParseFrame(data)
 	} else {
 		r.successor, err = r.loadFrame(block)
 		if err != nil {
@@ -174,17 +175,17 @@ func (r *restoration) fetchEvictedSuccessor(height uint64) error {
 }
 
 func (r *restoration) backfillSegment(gap Gap) (err error) {
-	if r.last == nil {
-		r.nextHeight, err = r.source.FindSegment(r.ctx, gap.LastHeight)
+	if r.Last == nil {
+		r.NextHeight, err = r.source.FindSegment(r.ctx, gap.LastHeight)
 		if err != nil {
 			return err
 		}
-		if r.nextHeight < gap.FirstHeight || r.nextHeight > gap.LastHeight {
-			return fmt.Errorf("the source gives a segment at height %d, outside the gap [%d, %d]", r.nextHeight, gap.FirstHeight, gap.LastHeight)
+		if r.NextHeight < gap.FirstHeight || r.NextHeight > gap.LastHeight {
+			return fmt.Errorf("the source gives a segment at height %d, outside the gap [%d, %d]", r.NextHeight, gap.FirstHeight, gap.LastHeight)
 		}
-		r.writer.index.fingerprints = make([]uint32, 0, 1<<r.store.layout.SegmentBits)
+		r.writer.Index.Fingerprints = make([]uint32, 0, 1<<r.store.layout.SegmentBits)
 	}
-	firstHeight := r.nextHeight
+	firstHeight := r.NextHeight
 	for frame, err := range verifyFetchedFrames(r.source.ReadFrames(r.ctx, firstHeight, gap.LastHeight), r.verifyQC) {
 		if err != nil {
 			return r.recordSourceFailure(err)
@@ -195,13 +196,13 @@ func (r *restoration) backfillSegment(gap Gap) (err error) {
 		if err := r.addFrame(&frame.Frame, frame.data); err != nil {
 			return err
 		}
-		if r.nextHeight > gap.LastHeight {
+		if r.NextHeight > gap.LastHeight {
 			break
 		}
 	}
-	if r.nextHeight != gap.LastHeight+1 {
-		r.canResume = r.nextHeight == firstHeight
-		return fmt.Errorf("the source's frames end before height %d, expected %d", r.nextHeight, gap.LastHeight+1)
+	if r.NextHeight != gap.LastHeight+1 {
+		r.canResume = r.NextHeight == firstHeight
+		return fmt.Errorf("the source's frames end before height %d, expected %d", r.NextHeight, gap.LastHeight+1)
 	}
 	if err := r.authenticateFrames(); err != nil {
 		return err
@@ -219,17 +220,17 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 	defer sources.stream.close()
 	for {
 		current := r.store.view.Load()
-		segment, found := current.findWritten(newHeightTarget(firstHeight))
+		segment, found := current.findWritten(segment.NewHeightTarget(firstHeight))
 		if !found {
 			return nil // AppendAfterGap has discarded it
 		}
-		for r.nextHeight < segment.End.BlockCount {
+		for r.NextHeight < segment.End.BlockCount {
 			if err := r.addLocalOrFetched(&sources, segment); err != nil {
 				return err
 			}
 		}
-		if r.writer.index.SegmentRange != segment {
-			return fmt.Errorf("the source's frames give %s, expected %s", r.writer.index.FileName(), segment.FileName())
+		if r.writer.Index.SegmentRange != segment {
+			return fmt.Errorf("the source's frames give %s, expected %s", r.writer.Index.FileName(), segment.FileName())
 		}
 		if err := r.authenticateFrames(); err != nil {
 			return err
@@ -251,7 +252,7 @@ func (r *restoration) probeSource(firstHeight uint64) error {
 		return nil
 	}
 	height, hasStalled := r.store.stalledHeights[firstHeight]
-	if isResumed := r.last != nil; isResumed || !hasStalled {
+	if isResumed := r.Last != nil; isResumed || !hasStalled {
 		height = known.height
 	}
 	_, err := fetchFrame(r.ctx, r.source, height)
@@ -270,11 +271,11 @@ type repairSources struct {
 	holeOffset int64
 }
 
-func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentRange) error {
+func (r *restoration) addLocalOrFetched(sources *repairSources, segmentRange segment.SegmentRange) error {
 	if err := r.ctx.Err(); err != nil {
 		return r.recordSourceFailure(err)
 	}
-	if location, err := r.locateFrame(newHeightTarget(r.nextHeight)); err == nil && !sources.skipsArchive {
+	if location, err := r.locateFrame(segment.NewHeightTarget(r.NextHeight)); err == nil && !sources.skipsArchive {
 		frame, data, err := r.readParsed(location)
 		if err == nil && frame.VerifyChain() == nil {
 			return r.addFrame(frame, data)
@@ -282,20 +283,20 @@ func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentR
 		// The read error that made Open record a hole may have been transient.
 		sources.skipsArchive = r.isEvicted
 		if !r.isEvicted {
-			offset := max(location.offset, sources.holeOffset)
-			if frame, data := r.store.readFrameAt(r.segment.data, offset); frame != nil && frame.FirstHeight() == r.nextHeight && location.canHold(frame) {
+			offset := max(location.Offset, sources.holeOffset)
+			if frame, data := r.store.readFrameAt(r.segment.Data, offset); frame != nil && frame.FirstHeight() == r.NextHeight && location.CanHold(frame) {
 				sources.holeOffset = offset + int64(len(data))
 				return r.addFrame(frame, data)
 			}
 		}
 	}
-	data, err := sources.stream.readFrame(r.ctx, r.source, r.nextHeight, segment.End.BlockCount-1)
+	data, err := sources.stream.readFrame(r.ctx, r.source, r.NextHeight, segmentRange.End.BlockCount-1)
 	if err != nil {
-		r.store.stalledHeights[segment.Start.BlockCount] = r.nextHeight
+		r.store.stalledHeights[segmentRange.Start.BlockCount] = r.NextHeight
 		return r.recordSourceFailure(err)
 	}
 	err = r.addFetched(data)
-	sources.stream.nextHeight = r.nextHeight
+	sources.stream.nextHeight = r.NextHeight
 	return err
 }
 
@@ -304,48 +305,48 @@ func (r *restoration) addFetched(data []byte) error {
 	if err := frame.Parse(data); err != nil {
 		return err
 	}
-	if err := verifyFetchedFrame(frame, r.verifyQC); err != nil {
+	if err := segment.VerifyFetchedFrame(frame, r.verifyQC); err != nil {
 		return err
 	}
 	return r.addFrame(frame, data)
 }
 
-func (r *restoration) addFrame(frame *Frame, data []byte) error {
-	if err := r.addNext(frame, len(data)); err != nil {
+func (r *restoration) addFrame(frame *segment.Frame, data []byte) error {
+	if err := r.AddNext(frame, len(data)); err != nil {
 		return err
 	}
 	r.collectSeal(frame)
-	if err := r.writer.add(frame, data); err != nil {
+	if err := r.writer.Add(frame, data); err != nil {
 		return err
 	}
 	r.unsyncedBytes += len(data)
-	if r.unsyncedBytes < maxUnsyncedBytes {
+	if r.unsyncedBytes < segment.MaxUnsyncedBytes {
 		return nil
 	}
 	r.unsyncedBytes = 0
-	return r.writer.file.Sync()
+	return r.writer.File.Sync()
 }
 
-func (r *restoration) collectSeal(frame *Frame) {
-	if frame.Last.Sealed && !frame.isGenesis() {
+func (r *restoration) collectSeal(frame *segment.Frame) {
+	if frame.Last.Sealed && !frame.IsGenesis() {
 		r.seals = append(r.seals, frame.Certified)
 	}
 }
 
 // checkLastFrame checks the last written frame against the local index or the frame after it.
 func (r *restoration) checkLastFrame() error {
-	if r.last.Last.Hash() == r.lastHash {
+	if r.Last.Last.Hash() == r.lastHash {
 		return nil
 	}
 	successor := r.successor
 	if successor == nil {
 		var err error
-		if successor, err = r.loadFrame(newHeightTarget(r.nextHeight)); err != nil {
-			return fmt.Errorf("restore the segment after height %d first: %w", r.last.Last.Height, err)
+		if successor, err = r.loadFrame(segment.NewHeightTarget(r.NextHeight)); err != nil {
+			return fmt.Errorf("restore the segment after height %d first: %w", r.Last.Last.Height, err)
 		}
 	}
-	if successor.Parent != r.last.Last {
-		return fmt.Errorf("%w: the source's block at height %d is not in this log", ErrDamaged, r.last.Last.Height)
+	if successor.Parent != r.Last.Last {
+		return fmt.Errorf("%w: the source's block at height %d is not in this log", segment.ErrDamaged, r.Last.Last.Height)
 	}
 	return nil
 }
@@ -366,12 +367,12 @@ func (r *restoration) authenticateFrames() error {
 }
 
 func (r *restoration) installSealed() error {
-	if err := r.writer.seal(); err != nil {
+	if err := r.writer.Seal(); err != nil {
 		return err
 	}
-	store, segment := r.store, SealedSegment{SegmentRange: r.writer.index.SegmentRange}
+	store, segment := r.store, SealedSegment{SegmentRange: r.writer.Index.SegmentRange}
 	err := store.runWrite(func() error {
-		if err := store.renameFile(store.getPath(restoreName), store.getPath(segmentsDirectory, segment.FileName()), func(v *view) {
+		if err := store.renameFile(store.getPath(RestoreName), store.getPath(segmentsDirectory, segment.FileName()), func(v *view) {
 			v.putSealed(segment)
 			store.clearDamage(segment.SegmentRange)
 		}); err != nil {
@@ -388,18 +389,18 @@ func (r *restoration) installSealed() error {
 
 // installActive replaces the active segment, unless that has changed since it was copied.
 func (r *restoration) installActive() error {
-	if err := r.writer.file.Sync(); err != nil {
+	if err := r.writer.File.Sync(); err != nil {
 		return err
 	}
 	store := r.store
 	return store.runWrite(func() error {
-		if store.writer.index.SegmentRange != r.writer.index.SegmentRange {
+		if store.writer.Index.SegmentRange != r.writer.Index.SegmentRange {
 			return nil
 		}
 		replaced := store.writer
 		store.writer, r.writer = r.writer, nil
-		return errors.Join(replaced.file.Close(), store.renameFile(store.getPath(restoreName), store.getPath(activeName), func(v *view) {
-			v.active = store.writer.index
+		return errors.Join(replaced.File.Close(), store.renameFile(store.getPath(RestoreName), store.getPath(activeName), func(v *view) {
+			v.active = store.writer.Index
 			store.clearDamage(v.active.SegmentRange)
 		}))
 	})

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -46,13 +47,13 @@ func TestSnapshotStartServesRecentEntriesAndThenBackfills(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, proved.VerifyInclusion())
 	}
-	if _, err := store.Prove(firstIndex - 1); !errors.Is(err, ErrUnavailable) {
+	if _, err := store.Prove(firstIndex - 1); !errors.Is(err, segment.ErrUnavailable) {
 		t.Errorf("Prove in the gap gives %v, expected ErrUnavailable", err)
 	}
 	f.requireNoWrongAnswer(store)
 
 	epoch := f.blocks[gaps[0].LastHeight].Epoch - 1
-	if _, err := store.ReadSeal(epoch); !errors.Is(err, ErrUnavailable) {
+	if _, err := store.ReadSeal(epoch); !errors.Is(err, segment.ErrUnavailable) {
 		t.Errorf("ReadSeal in the gap gives %v, expected ErrUnavailable", err)
 	}
 	seal, err := peer.ReadSeal(epoch)
@@ -129,16 +130,16 @@ func newForkedStore(f *fixture) *Store {
 
 // listLyingSources returns sources that alter the segment that ends at lastHeight.
 func listLyingSources(f *fixture, peer *Store, lastHeight uint64) map[string]Source {
-	alterAll := func(alter func(*Frame)) Source {
-		return alteredSource{peer, func(frame *Frame) bool { alter(frame); return true }}
+	alterAll := func(alter func(*segment.Frame)) Source {
+		return alteredSource{peer, func(frame *segment.Frame) bool { alter(frame); return true }}
 	}
 	innerHeight := readFrame(f.t, peer, lastHeight).Parent.Height
 	return map[string]Source{
-		"changed entry":     alterAll(func(frame *Frame) { frame.Entries[0] = []byte("forged") }),
-		"reordered entries": alterAll(func(frame *Frame) { slices.Reverse(frame.Entries) }),
-		"changed proposer":  alterAll(func(frame *Frame) { frame.blocks[0].proposer++ }),
-		"dropped frame":     alteredSource{peer, func(frame *Frame) bool { return frame.Last.Height != innerHeight }},
-		"truncated":         alteredSource{peer, func(frame *Frame) bool { return frame.Last.Height < innerHeight }},
+		"changed entry":     alterAll(func(frame *segment.Frame) { frame.Entries[0] = []byte("forged") }),
+		"reordered entries": alterAll(func(frame *segment.Frame) { slices.Reverse(frame.Entries) }),
+		"changed proposer":  alterAll(changeFirstProposer),
+		"dropped frame":     alteredSource{peer, func(frame *segment.Frame) bool { return frame.Last.Height != innerHeight }},
+		"truncated":         alteredSource{peer, func(frame *segment.Frame) bool { return frame.Last.Height < innerHeight }},
 		"consistent fork":   newForkedStore(f),
 	}
 }
@@ -151,7 +152,7 @@ func TestRestoreRejectsByzantineSources(t *testing.T) {
 	gap, files := store.Gaps()[0], fileSystem.ListFiles()
 	sources := listLyingSources(f, peer, gap.LastHeight)
 	sources["wrong boundary"] = shiftedSource{peer, t}
-	sources["invalid QC"] = alteredSource{peer, func(frame *Frame) bool {
+	sources["invalid QC"] = alteredSource{peer, func(frame *segment.Frame) bool {
 		if frame.Certified != nil {
 			frame.Certified.QC.Signatures[0][0] ^= 1
 		}
@@ -171,7 +172,7 @@ func TestRestoreRejectsByzantineSources(t *testing.T) {
 
 // newArchivedCopy returns a copy with the frames of source and the indexes of files.
 func (f *fixture) newArchivedCopy(source Source, files *Store) ArchivedCopy {
-	readIndex := func(_ context.Context, segment SegmentRange, offset, maxSize int64) (index []byte, err error) {
+	readIndex := func(_ context.Context, segment segment.SegmentRange, offset, maxSize int64) (index []byte, err error) {
 		err = files.ExportSegment(segment, func(file *io.SectionReader) (err error) {
 			index, err = io.ReadAll(io.NewSectionReader(file, offset, maxSize))
 			return err
@@ -198,14 +199,14 @@ func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
 			t.Fatalf("Evict of segment %d of %d = %v", i, len(sealed), err)
 		}
 	}
-	if paths := listFiles(fileSystem, segmentExtension); len(paths) != 1 {
+	if paths := listFiles(fileSystem, segment.Extension); len(paths) != 1 {
 		t.Fatalf("local segments are %v, expected only the last", paths)
 	}
 	// A wrong copy is listed for repair. A missing configuration is not.
 	for expectedGapCount, source := range []Source{nil, newForkedStore(f)} {
 		store = f.open(fileSystem)
 		store.SetArchive(source, f.verifyQC)
-		if _, err := store.Prove(100); !errors.Is(err, ErrUnavailable) || len(store.Gaps()) != expectedGapCount {
+		if _, err := store.Prove(100); !errors.Is(err, segment.ErrUnavailable) || len(store.Gaps()) != expectedGapCount {
 			t.Errorf("Prove without a valid archive = %v with gaps %v, expected ErrUnavailable and %d", err, store.Gaps(), expectedGapCount)
 		}
 	}
@@ -214,7 +215,7 @@ func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
 	f.scrubAll(store)
 	f.requirePrefix(store)
 
-	indexPath := listFiles(fileSystem, indexExtension)[0]
+	indexPath := listFiles(fileSystem, segment.IndexExtension)[0]
 	require.NoError(t, fileSystem.FlipBit(indexPath, 10, 0))
 	f.scrubAll(store)
 	require.NoError(t, f.restoreAll(store, archive))
@@ -228,7 +229,7 @@ func TestCrashDuringEvictionLosesNothing(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(200, 3)
 	intact := f.newFilledDisk()
 	archive := f.open(intact.Clone(1))
-	path := listFiles(intact, segmentExtension)[0]
+	path := listFiles(intact, segment.Extension)[0]
 	for _, mode := range crashModes {
 		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
 			fileSystem := intact.Clone(uint64(operationCount))
@@ -249,15 +250,15 @@ func TestCrashDuringEvictionLosesNothing(t *testing.T) {
 }
 
 func TestCopyWithoutItsQCsIsRefused(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: 4, SegmentBits: 10}, 1)
+	f := newFixture(t, segment.Layout{FrameBits: 4, SegmentBits: 10}, 1)
 	for f.Tip.LogSize < 1<<10 {
 		f.addBlock(1000, slices.Repeat([][]byte{make([]byte, 60_000)}, 32)...)
 		f.certify(false)
 	}
 	store := f.open(f.grow(1200, 3).newFilledDisk())
-	source := alteredSource{store, func(frame *Frame) bool { frame.Certified = nil; return true }}
+	source := alteredSource{store, func(frame *segment.Frame) bool { frame.Certified = nil; return true }}
 	_, err := store.VerifyCopy(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(source, store))
-	if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "no QC in") {
+	if !errors.Is(err, segment.ErrDamaged) || !strings.Contains(err.Error(), "no QC in") {
 		t.Errorf("VerifyCopy = %v, expected an error about missing QCs", err)
 	}
 }
@@ -265,7 +266,7 @@ func TestCopyWithoutItsQCsIsRefused(t *testing.T) {
 func TestBackfillBelowAnEvictedSegmentNeedsNoArchive(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(600, 3)
 	peer, fileSystem := f.open(f.newFilledDisk()), f.newFilledDisk()
-	require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0]))
+	require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segment.Extension)[0]))
 	store := f.open(fileSystem)
 	store.SetArchive(peer, f.verifyQC)
 	require.NoError(t, store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(peer, peer)))
@@ -276,4 +277,15 @@ func TestBackfillBelowAnEvictedSegmentNeedsNoArchive(t *testing.T) {
 	require.NoError(t, f.restoreAll(store, peer))
 	store.SetArchive(peer, f.verifyQC)
 	f.requirePrefix(store)
+}
+
+// changeFirstProposer changes the stored proposer of the first block of frame, and none of its headers.
+func changeFirstProposer(frame *segment.Frame) {
+	blocks, changed := require.Value(frame.Blocks()), segment.Frame{Parent: frame.Parent, Frontier: frame.Frontier, Certified: frame.Certified}
+	blocks[0].Proposer++
+	for _, block := range blocks {
+		changed.AppendBlock(block)
+	}
+	changed.Last = frame.Last
+	*frame = changed
 }

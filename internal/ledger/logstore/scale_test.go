@@ -19,6 +19,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -43,7 +44,7 @@ type virtualLog struct {
 	names   []string
 	// repeated holds the nodes of the repeated entries, and upper those above segments.
 	repeated merkle.Extension
-	upper    [][]Hash
+	upper    [][]segment.Hash
 }
 
 func newVirtualLog(t *testing.T, genesis certificate.Header) *virtualLog {
@@ -53,11 +54,11 @@ func newVirtualLog(t *testing.T, genesis certificate.Header) *virtualLog {
 		entries[offset] = log.buildEntry(uint64(offset))
 	}
 	log.repeated.Append(entries)
-	var roots []Hash
+	var roots []segment.Hash
 	for number := range uint64(sevenYearSegmentCount) {
 		roots = append(roots, log.computeFirstNode(virtualSegmentBits, number))
 		start, end := log.getPosition(number<<virtualSegmentBits), log.getPosition((number+1)<<virtualSegmentBits)
-		log.names = append(log.names, SealedSegment{SegmentRange{start, end}, true}.getLocalName())
+		log.names = append(log.names, SealedSegment{segment.SegmentRange{Start: start, End: end}, true}.getLocalName())
 	}
 	for len(roots) > 0 {
 		log.upper, roots = append(log.upper, roots), nil
@@ -70,9 +71,9 @@ func newVirtualLog(t *testing.T, genesis certificate.Header) *virtualLog {
 	return log
 }
 
-func (l *virtualLog) getPosition(logSize uint64) Position {
+func (l *virtualLog) getPosition(logSize uint64) segment.Position {
 	blockCount := logSize >> virtualBlockBits
-	return Position{blockCount, logSize, l.genesis.Time + certificate.Timestamp(blockCount)*virtualBlockInterval}
+	return segment.Position{BlockCount: blockCount, LogSize: logSize, Time: l.genesis.Time + certificate.Timestamp(blockCount)*virtualBlockInterval}
 }
 
 func (l *virtualLog) buildRequest(index uint64) *certificate.Request {
@@ -88,7 +89,7 @@ func (l *virtualLog) buildEntry(index uint64) []byte {
 }
 
 // computeFirstNode returns the first node of a level within a segment.
-func (l *virtualLog) computeFirstNode(level int, segmentNumber uint64) Hash {
+func (l *virtualLog) computeFirstNode(level int, segmentNumber uint64) segment.Hash {
 	hash := merkle.HashLeaf(l.buildEntry(segmentNumber << virtualSegmentBits))
 	for below := range level {
 		sibling, _ := l.repeated.FindNode(below, 1)
@@ -97,7 +98,7 @@ func (l *virtualLog) computeFirstNode(level int, segmentNumber uint64) Hash {
 	return hash
 }
 
-func (l *virtualLog) computeNode(level int, index uint64) Hash {
+func (l *virtualLog) computeNode(level int, index uint64) segment.Hash {
 	if level >= virtualSegmentBits {
 		return l.upper[level-virtualSegmentBits][index]
 	}
@@ -117,12 +118,12 @@ func (l *virtualLog) computeFrontier(logSize uint64) (frontier merkle.Frontier) 
 }
 
 // buildHeaders returns a frame of one block, without its entries.
-func (l *virtualLog) buildHeaders(height uint64) *Frame {
+func (l *virtualLog) buildHeaders(height uint64) *segment.Frame {
 	start, end := l.getPosition(height<<virtualBlockBits), l.getPosition((height+1)<<virtualBlockBits)
-	frame := &Frame{Frontier: l.computeFrontier(start.LogSize), blocks: []blockSummary{{logSize: end.LogSize, time: end.Time}}}
+	frame := &segment.Frame{Frontier: l.computeFrontier(start.LogSize)}
 	frame.Parent = certificate.Header{CouncilID: l.genesis.CouncilID, Height: height - 1, Time: start.Time, LogSize: start.LogSize, Root: frame.Frontier.Root()}
 	frontier := l.computeFrontier(end.LogSize)
-	frame.Last = deriveHeader(&frame.Parent, frame.blocks[0], frontier.Root())
+	frame.AppendBlock(&certificate.Block{Header: newChildHeader(&frame.Parent, end.LogSize, end.Time, frontier.Root())})
 	return frame
 }
 
@@ -137,19 +138,19 @@ func (l *virtualLog) encodeFrame(height uint64) []byte {
 	return frame.Encode()
 }
 
-func (l *virtualLog) encodeIndex(segment SegmentRange) []byte {
-	summary, _ := certificate.PeekEntry(l.buildEntry(segment.Start.LogSize))
-	index := memoryIndex{SegmentRange: segment, fingerprints: []uint32{computeFingerprint(summary.Key())}}
-	for height := segment.Start.BlockCount; height < segment.End.BlockCount; height++ {
+func (l *virtualLog) encodeIndex(segmentRange segment.SegmentRange) []byte {
+	summary, _ := certificate.PeekEntry(l.buildEntry(segmentRange.Start.LogSize))
+	index := segment.MemoryIndex{SegmentRange: segmentRange, Fingerprints: []uint32{segment.ComputeFingerprint(summary.Key())}}
+	for height := segmentRange.Start.BlockCount; height < segmentRange.End.BlockCount; height++ {
 		frame := l.buildHeaders(height)
-		index.frames = append(index.frames, frameRecord{frame.End(), int64(len(index.frames) + 1), frame.Last.Hash()})
+		index.Frames = append(index.Frames, segment.FrameRecord{End: frame.End(), EndOffset: int64(len(index.Frames) + 1), LastHash: frame.Last.Hash()})
 	}
-	for tileCount := segment.Start.LogSize>>tileHeight + 1; tileCount <= segment.End.LogSize>>tileHeight; tileCount++ {
+	for tileCount := segmentRange.Start.LogSize>>segment.TileHeight + 1; tileCount <= segmentRange.End.LogSize>>segment.TileHeight; tileCount++ {
 		for level := range bits.TrailingZeros64(tileCount) + 1 {
-			index.nodes = append(index.nodes, l.computeNode(tileHeight+level, tileCount>>level-1))
+			index.Nodes = append(index.Nodes, l.computeNode(segment.TileHeight+level, tileCount>>level-1))
 		}
 	}
-	return index.encode()
+	return index.Encode()
 }
 
 func (l *virtualLog) List(path string) ([]string, error) {
@@ -160,7 +161,7 @@ func (l *virtualLog) List(path string) ([]string, error) {
 }
 
 func (l *virtualLog) OpenFile(path string, flag int) (disk.File, error) {
-	if segment, ok := parseName(filepath.Base(path), indexExtension); ok {
+	if segment, ok := segment.ParseRangeName(filepath.Base(path), segment.IndexExtension); ok {
 		if file, err := l.FS.OpenFile(path, flag); err == nil {
 			return file, nil
 		}
@@ -169,14 +170,16 @@ func (l *virtualLog) OpenFile(path string, flag int) (disk.File, error) {
 	return l.FS.OpenFile(path, flag)
 }
 
-func (l *virtualLog) FindSegment(context.Context, uint64) (uint64, error) { return 0, ErrUnavailable }
+func (l *virtualLog) FindSegment(context.Context, uint64) (uint64, error) {
+	return 0, segment.ErrUnavailable
+}
 
 func (l *virtualLog) ReadFrames(_ context.Context, height, _ uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) { yield(l.encodeFrame(height), nil) }
 }
 
 func TestProofsAndLookupsAt66BillionEntries(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: virtualBlockBits, SegmentBits: virtualBlockBits}, 1)
+	f := newFixture(t, segment.Layout{FrameBits: virtualBlockBits, SegmentBits: virtualBlockBits}, 1)
 	log := newVirtualLog(t, f.Tip)
 	tipHeight := uint64(sevenYearSegmentCount) << (virtualSegmentBits - virtualBlockBits)
 	require.NoError(t, log.MkdirAll(testDirectory))
@@ -231,7 +234,7 @@ func (u unsyncedFS) OpenFile(path string, flag int) (disk.File, error) {
 
 // BenchmarkSevenYearsOfSegments uses real files, with 4 entries in each.
 func BenchmarkSevenYearsOfSegments(b *testing.B) {
-	f, directory := newFixture(b, Layout{FrameBits: 2, SegmentBits: 2}, 1), b.TempDir()
+	f, directory := newFixture(b, segment.Layout{FrameBits: 2, SegmentBits: 2}, 1), b.TempDir()
 	for range sevenYearSegmentCount {
 		entries := make([][]byte, 4)
 		for i := range entries {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // Throttle blocks until byteCount more bytes may be read, or ctx is done.
@@ -16,13 +17,13 @@ type Throttle func(ctx context.Context, byteCount int) error
 func (s *Store) ListSealed() []SealedSegment { return s.view.Load().sealed }
 
 // ListSegments returns the sealed segments and the active one, in order.
-func (s *Store) ListSegments() []SegmentRange {
+func (s *Store) ListSegments() []segment.SegmentRange {
 	current := s.view.Load()
-	segments := make([]SegmentRange, 0, len(current.sealed)+1)
+	segments := make([]segment.SegmentRange, 0, len(current.sealed)+1)
 	for _, segment := range current.sealed {
 		segments = append(segments, segment.SegmentRange)
 	}
-	if !current.active.isEmpty() {
+	if !current.active.IsEmpty() {
 		segments = append(segments, current.active.SegmentRange)
 	}
 	return segments
@@ -37,13 +38,13 @@ func (s *Store) Scrub(ctx context.Context, height uint64, throttle Throttle) err
 func (s *Store) scrubSegment(ctx context.Context, height uint64, throttle Throttle, dropsCache bool) error {
 	reader := s.newCursor(ctx)
 	defer reader.close()
-	if err := reader.seek(newHeightTarget(height)); err != nil {
+	if err := reader.seek(segment.NewHeightTarget(height)); err != nil {
 		return err
 	}
 	if dropsCache {
 		disk.DropCache(reader.file)
 		reader.close() // the footer has been read from the cache
-		if err := reader.seek(newHeightTarget(height)); err != nil {
+		if err := reader.seek(segment.NewHeightTarget(height)); err != nil {
 			return err
 		}
 	}
@@ -51,10 +52,10 @@ func (s *Store) scrubSegment(ctx context.Context, height uint64, throttle Thrott
 		return err
 	}
 	if reader.isEvicted {
-		return throttle(ctx, int(reader.segment.getIndexSize()))
+		return throttle(ctx, int(reader.segment.GetIndexSize()))
 	}
 	for height := reader.segment.Start.BlockCount; height < reader.segment.End.BlockCount; {
-		location, err := reader.locateFrame(newHeightTarget(height))
+		location, err := reader.locateFrame(segment.NewHeightTarget(height))
 		if err != nil {
 			return err
 		}
@@ -65,7 +66,7 @@ func (s *Store) scrubSegment(ctx context.Context, height uint64, throttle Thrott
 		if err := throttle(ctx, len(data)); err != nil {
 			return err
 		}
-		height = location.end.BlockCount
+		height = location.End.BlockCount
 	}
 	return nil
 }
@@ -78,14 +79,14 @@ func (s *Store) ScrubSeals(ctx context.Context, throttle Throttle) error {
 	}
 	var failures []error
 	for _, name := range names {
-		if err := throttle(ctx, pageSize); err != nil {
+		if err := throttle(ctx, segment.PageSize); err != nil {
 			return err
 		}
 		epoch, err := strconv.ParseUint(name, 10, 64)
 		if err != nil {
 			continue // a temporary file
 		}
-		if _, err := s.readSealFile(epoch); errors.Is(err, ErrDamaged) {
+		if _, err := s.readSealFile(epoch); errors.Is(err, segment.ErrDamaged) {
 			seal, err := s.findSealInFrames(epoch)
 			if err == nil {
 				err = s.PutSeal(seal)
@@ -96,28 +97,4 @@ func (s *Store) ScrubSeals(ctx context.Context, throttle Throttle) error {
 		}
 	}
 	return errors.Join(failures...)
-}
-
-// VerifyIndex verifies the checksum of every index page, and that the segment was sealed without a hole.
-func (s *Segment) VerifyIndex() error {
-	const chunkSize = 256 * pagePayloadSize
-	index, isSealed := s.index.(*sealedIndex)
-	for offset := int64(0); isSealed && offset < index.endOffset; offset += chunkSize {
-		if _, err := index.read(offset, min(chunkSize, index.endOffset-offset)); err != nil {
-			return err
-		}
-	}
-	if !isSealed {
-		return nil
-	}
-	_, err := index.findFingerprint(citationMarker.fingerprint)
-	return err
-}
-
-// getIndexSize returns the number of bytes after the frames of a sealed segment.
-func (s *Segment) getIndexSize() int64 {
-	if index, isSealed := s.index.(*sealedIndex); isSealed {
-		return computePagedSize(index.endOffset) + footerSize
-	}
-	return 0
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 func (s *Store) getSealPath(epoch uint64) string {
@@ -43,16 +44,16 @@ func (s *Store) ReadSeal(epoch uint64) (certificate.CertifiedHeader, error) {
 func (s *Store) readSealFile(epoch uint64) (seal certificate.CertifiedHeader, err error) {
 	data, err := disk.ReadFile(s.fileSystem, s.getSealPath(epoch))
 	if errors.Is(err, fs.ErrNotExist) {
-		return seal, ErrUnavailable
+		return seal, segment.ErrUnavailable
 	}
 	if disk.IsUnreadable(err) {
-		return seal, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return seal, fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	}
 	if err == nil {
-		err = parseRecord(sealMagic, data, seal.Read)
+		err = segment.ParseRecord(segment.SealMagic, data, seal.Read)
 	}
 	if err == nil && seal.Header.Epoch != epoch {
-		err = fmt.Errorf("%w: the file holds the seal of epoch %d", ErrDamaged, seal.Header.Epoch)
+		err = fmt.Errorf("%w: the file holds the seal of epoch %d", segment.ErrDamaged, seal.Header.Epoch)
 	}
 	return seal, err
 }
@@ -63,7 +64,7 @@ func (s *Store) findSealInFrames(epoch uint64) (certificate.CertifiedHeader, err
 		middle := low + (high-low)/2
 		frame, err := s.loadFirstReadableFrame(middle, high)
 		switch {
-		case errors.Is(err, ErrUnavailable):
+		case errors.Is(err, segment.ErrUnavailable):
 			low = middle + 1 // the archive is unreachable, and the evicted segments are the oldest
 		case err != nil:
 			return certificate.CertifiedHeader{}, err
@@ -77,21 +78,21 @@ func (s *Store) findSealInFrames(epoch uint64) (certificate.CertifiedHeader, err
 			return *frame.Certified, nil
 		}
 	}
-	return certificate.CertifiedHeader{}, ErrUnavailable
+	return certificate.CertifiedHeader{}, segment.ErrUnavailable
 }
 
 // loadFirstReadableFrame returns the first frame with a block in [height, endHeight)
 // that is neither missing nor damaged, or nil if there is none.
-func (s *Store) loadFirstReadableFrame(height, endHeight uint64) (*Frame, error) {
+func (s *Store) loadFirstReadableFrame(height, endHeight uint64) (*segment.Frame, error) {
 	reader := s.newCursor(context.Background())
 	defer reader.close()
 	for height < endHeight {
-		frame, err := reader.loadFrame(newHeightTarget(height))
+		frame, err := reader.loadFrame(segment.NewHeightTarget(height))
 		if !IsMissing(err) {
 			return frame, err
 		}
-		if location, locateError := reader.locateFrame(newHeightTarget(height)); locateError == nil && !reader.isEvicted {
-			height = location.end.BlockCount
+		if location, locateError := reader.locateFrame(segment.NewHeightTarget(height)); locateError == nil && !reader.isEvicted {
+			height = location.End.BlockCount
 			continue
 		}
 		gaps := s.Gaps()
@@ -113,5 +114,5 @@ func (s *Store) PutSeal(seal certificate.CertifiedHeader) error {
 }
 
 func (s *Store) writeSeal(seal *certificate.CertifiedHeader) error {
-	return disk.WriteFileAtomically(s.fileSystem, s.getSealPath(seal.Header.Epoch), encodeRecord(sealMagic, 2048, seal.Write))
+	return disk.WriteFileAtomically(s.fileSystem, s.getSealPath(seal.Header.Epoch), segment.EncodeRecord(segment.SealMagic, 2048, seal.Write))
 }

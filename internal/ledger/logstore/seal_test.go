@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// frameFault makes the frames of heights [firstHeight, endHeight) unreadable.
+// frameFault makes the frames of heights [FirstHeight, endHeight) unreadable.
 type frameFault struct {
 	name                   string
 	firstHeight, endHeight uint64
@@ -22,8 +23,8 @@ type frameFault struct {
 func listFrameFaults(t *testing.T, store *Store) (faults []frameFault) {
 	reader := store.newCursor(t.Context())
 	defer reader.close()
-	for i, segment := range store.ListSegments() {
-		path, isActive := store.getPath(segmentsDirectory, segment.FileName()), i == len(store.ListSealed())
+	for i, segmentRange := range store.ListSegments() {
+		path, isActive := store.getPath(segmentsDirectory, segmentRange.FileName()), i == len(store.ListSealed())
 		if isActive {
 			path = store.getPath(activeName)
 		}
@@ -33,11 +34,11 @@ func listFrameFaults(t *testing.T, store *Store) (faults []frameFault) {
 			}
 			faults = append(faults, frameFault{fmt.Sprintf("%s at height %d", name, firstHeight), firstHeight, endHeight, inject})
 		}
-		addFault("missing segment", segment.Start.BlockCount, segment.End.BlockCount, func(d *memdisk.Disk) error { return d.Remove(path) })
-		for height := segment.Start.BlockCount; height < segment.End.BlockCount; {
-			location := require.Value(reader.locateFrame(newHeightTarget(height)))
-			addFault("damaged frame", height, location.end.BlockCount, func(d *memdisk.Disk) error { return d.FlipBit(path, location.offset+20, 0) })
-			height = location.end.BlockCount
+		addFault("missing segment", segmentRange.Start.BlockCount, segmentRange.End.BlockCount, func(d *memdisk.Disk) error { return d.Remove(path) })
+		for height := segmentRange.Start.BlockCount; height < segmentRange.End.BlockCount; {
+			location := require.Value(reader.locateFrame(segment.NewHeightTarget(height)))
+			addFault("damaged frame", height, location.End.BlockCount, func(d *memdisk.Disk) error { return d.FlipBit(path, location.Offset+20, 0) })
+			height = location.End.BlockCount
 		}
 	}
 	return faults

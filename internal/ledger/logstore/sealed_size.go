@@ -1,12 +1,16 @@
 package logstore
 
-import "context"
+import (
+	"context"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
+)
 
 // MeasureSealedSize returns the bytes that the blocks after genesis take once
 // all their segments are sealed: frames and indexes. It reads the whole log.
 func (s *Store) MeasureSealedSize(ctx context.Context) (int64, error) {
 	var size int64
-	var index memoryIndex
+	var index segment.MemoryIndex
 	for data, err := range s.ScanFrames(ctx, 0, s.Tip().Header.Height) {
 		if err != nil {
 			return 0, err
@@ -15,15 +19,15 @@ func (s *Store) MeasureSealedSize(ctx context.Context) (int64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if frame.isGenesis() {
+		if frame.IsGenesis() {
 			continue
 		}
 		// A segment boundary adds a footer and a bucket table, about a kilobyte.
-		if len(index.fingerprints) >= 1<<s.layout.SegmentBits {
-			size, index = size+int64(len(index.encode())), memoryIndex{}
+		if len(index.Fingerprints) >= 1<<s.layout.SegmentBits {
+			size, index = size+int64(len(index.Encode())), segment.MemoryIndex{}
 		}
-		index.add(frame, len(data))
+		index.Add(frame, len(data))
 		size += int64(len(data))
 	}
-	return size + int64(len(index.encode())), nil
+	return size + int64(len(index.Encode())), nil
 }

@@ -14,15 +14,14 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
 const (
 	tailName          = "tail"
 	activeName        = "active"
-	restoreName       = "restore.tmp"
 	damagedTailName   = "damaged-tail"
-	damagedName       = "damaged"
 	segmentsDirectory = "segments"
 	sealsDirectory    = "seals"
 
@@ -39,7 +38,7 @@ type Store struct {
 	fileSystem disk.FS
 	directory  string
 	genesis    certificate.Header
-	layout     Layout
+	layout     segment.Layout
 	logger     *slog.Logger
 
 	view    atomic.Pointer[view]
@@ -48,23 +47,23 @@ type Store struct {
 	assignment   atomic.Pointer[Assignment]
 	verification verificationState
 	// uncheckedSegments await CheckFiles.
-	uncheckedSegments atomic.Pointer[[]SegmentRange]
+	uncheckedSegments atomic.Pointer[[]segment.SegmentRange]
 	// isArchiveUnreachable is set by SetArchiveReachable.
 	isArchiveUnreachable atomic.Bool
 	// failedCopies has a SegmentRange as key for each failure from SetCopyFailed.
 	failedCopies   sync.Map
 	verifiedCopies copyVersions
-	// partialIndexes maps the name of a partial segment to its *memoryIndex. partialMutex serializes the scans that build them.
+	// partialIndexes maps the name of a partial segment to its *MemoryIndex. partialMutex serializes the scans that build them.
 	partialIndexes sync.Map
 	partialMutex   sync.Mutex
 	// cache is keyed by the hash of a frame's last header.
-	cache *lru.Cache[Hash, *Frame]
+	cache *lru.Cache[segment.Hash, *segment.Frame]
 
 	// The mutexes are listed in locking order.
 
 	// deletionMutex serializes the changes of view.start, and guards cleanedStart, before which no file is left.
 	deletionMutex sync.Mutex
-	cleanedStart  Position
+	cleanedStart  segment.Position
 	// snapshotMutex serializes the changes of view.snapshots.
 	snapshotMutex sync.Mutex
 	// restoreMutex serializes Restore and Evict, and guards interrupted.
@@ -75,7 +74,7 @@ type Store struct {
 	stalledHeights map[uint64]uint64
 	// writeMutex guards the four fields below, and all changes to files.
 	writeMutex sync.Mutex
-	writer     *segmentWriter
+	writer     *segment.Writer
 	// durableBlockCount is the number of blocks up to the tip in the tail file.
 	durableBlockCount uint64
 	// storedDamage is the value of damaged that the next Open would load.
@@ -103,7 +102,7 @@ type Store struct {
 func (s *Store) Tip() certificate.CertifiedHeader { return s.view.Load().getTip() }
 
 // Frontier returns the Merkle frontier at the tip.
-func (s *Store) Frontier() merkle.Frontier { return s.view.Load().open.tree.Frontier() }
+func (s *Store) Frontier() merkle.Frontier { return s.view.Load().open.Tree.Frontier() }
 
 func (s *Store) updateView(update func(*view)) {
 	s.viewMutex.Lock()
@@ -123,11 +122,11 @@ func (s *Store) getPath(names ...string) string {
 // entries and qc, which the caller must not modify. On error nothing changes.
 func (s *Store) Append(blocks []*certificate.Block, qc *certificate.QC) error {
 	current := s.view.Load()
-	builder := frameBuilder{layout: s.layout, open: *current.open}
-	if err := builder.appendBlocks(blocks, qc); err != nil {
+	builder := segment.FrameBuilder{Layout: s.layout, Open: *current.open}
+	if err := builder.AppendBlocks(blocks, qc); err != nil {
 		return err
 	}
-	s.updateView(builder.publish)
+	s.updateView(func(v *view) { v.addBuilt(&builder) })
 	return nil
 }
 
@@ -135,15 +134,15 @@ func (s *Store) Append(blocks []*certificate.Block, qc *certificate.QC) error {
 // They must start with the first block of firstFrame, which must start a
 // segment. The skipped blocks become a Gap, together with those of the
 // incomplete segment that held the tip, which stay on disk until Restore replaces them.
-func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, qc *certificate.QC) error {
+func (s *Store) AppendAfterGap(firstFrame *segment.Frame, blocks []*certificate.Block, qc *certificate.QC) error {
 	if tip := s.Tip().Header; firstFrame.Parent.CouncilID != s.genesis.CouncilID || firstFrame.FirstHeight() <= tip.Height {
 		return fmt.Errorf("frame at height %d is not beyond the tip %d of council %s", firstFrame.FirstHeight(), tip.Height, s.genesis.CouncilID)
 	}
-	if len(blocks) == 0 || !s.layout.StartsSegment(firstFrame.Start(), PositionAfter(&blocks[0].Header)) {
+	if len(blocks) == 0 || !s.layout.StartsSegment(firstFrame.Start(), segment.PositionAfter(&blocks[0].Header)) {
 		return fmt.Errorf("the block at height %d does not start a segment", firstFrame.FirstHeight())
 	}
-	builder := newFrameBuilder(s.layout, &firstFrame.Parent, &firstFrame.Frontier)
-	if err := builder.appendBlocks(blocks, qc); err != nil {
+	builder := segment.NewFrameBuilder(s.layout, &firstFrame.Parent, &firstFrame.Frontier)
+	if err := builder.AppendBlocks(blocks, qc); err != nil {
 		return err
 	}
 	return s.runWrite(func() error {
@@ -154,8 +153,8 @@ func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, q
 		s.renameMutex.Lock()
 		s.updateView(func(v *view) {
 			s.clearDamage(v.active.SegmentRange)
-			v.active, v.closed, v.unwrittenCount = memoryIndex{}, nil, 0
-			builder.publish(v)
+			v.active, v.closed, v.unwrittenCount = segment.MemoryIndex{}, nil, 0
+			v.addBuilt(builder)
 		})
 		s.renameMutex.Unlock()
 		if err := s.preservePartial(previous); err != nil {
@@ -191,7 +190,7 @@ func (s *Store) Close() error {
 	defer s.writeMutex.Unlock()
 	hasFailed := s.writeError != nil
 	s.writeError = errClosed
-	if err := s.writer.file.Close(); !hasFailed {
+	if err := s.writer.File.Close(); !hasFailed {
 		return err
 	}
 	return nil
@@ -220,7 +219,7 @@ func (s *Store) flushFrames() error {
 		}
 	}
 	if current.unwrittenCount > 0 {
-		if err := s.writer.file.Sync(); err != nil {
+		if err := s.writer.File.Sync(); err != nil {
 			return err
 		}
 	}
@@ -228,13 +227,13 @@ func (s *Store) flushFrames() error {
 }
 
 // writeFrame does what frame requires before the tail can move past its start.
-func (s *Store) writeFrame(frame *Frame, isOpen bool) error {
-	if frame.Last.Sealed && !frame.isGenesis() && frame.Last.Height >= s.durableBlockCount {
+func (s *Store) writeFrame(frame *segment.Frame, isOpen bool) error {
+	if frame.Last.Sealed && !frame.IsGenesis() && frame.Last.Height >= s.durableBlockCount {
 		if err := s.writeSeal(frame.Certified); err != nil {
 			return err
 		}
 	}
-	if !s.writer.index.isEmpty() && s.layout.IsFirstOfSegment(frame) {
+	if !s.writer.Index.IsEmpty() && s.layout.IsFirstOfSegment(frame) {
 		if err := s.sealActive(); err != nil {
 			return err
 		}
@@ -242,16 +241,16 @@ func (s *Store) writeFrame(frame *Frame, isOpen bool) error {
 	if isOpen {
 		return nil
 	}
-	if err := s.writer.add(frame, frame.Encode()); err != nil {
+	if err := s.writer.Add(frame, frame.Encode()); err != nil {
 		return err
 	}
-	if s.writer.index.countFrames() == 1 {
+	if s.writer.Index.CountFrames() == 1 {
 		if err := s.updateActiveStart(); err != nil {
 			return err
 		}
 	}
 	s.updateView(func(v *view) {
-		v.active = s.writer.index
+		v.active = s.writer.Index
 		v.unwrittenCount--
 		if excess := len(v.closed) - v.unwrittenCount - retainedFrameCount; excess > 0 {
 			v.closed = slices.Clone(v.closed[excess:])
@@ -260,7 +259,7 @@ func (s *Store) writeFrame(frame *Frame, isOpen bool) error {
 	return nil
 }
 
-func (s *Store) writeTail(open *Frame) error {
+func (s *Store) writeTail(open *segment.Frame) error {
 	if err := disk.WriteFileAtomically(s.fileSystem, s.getPath(tailName), open.Encode()); err != nil {
 		return err
 	}
@@ -269,13 +268,13 @@ func (s *Store) writeTail(open *Frame) error {
 }
 
 func (s *Store) sealActive() error {
-	if err := errors.Join(s.writer.seal(), s.writer.file.Close()); err != nil {
+	if err := errors.Join(s.writer.Seal(), s.writer.File.Close()); err != nil {
 		return err
 	}
-	segment := SealedSegment{SegmentRange: s.writer.index.SegmentRange}
-	if err := s.renameFile(s.getPath(activeName), s.getPath(segmentsDirectory, segment.FileName()), func(v *view) {
-		v.putSealed(segment)
-		v.active = memoryIndex{}
+	sealedSegment := SealedSegment{SegmentRange: s.writer.Index.SegmentRange}
+	if err := s.renameFile(s.getPath(activeName), s.getPath(segmentsDirectory, sealedSegment.FileName()), func(v *view) {
+		v.putSealed(sealedSegment)
+		v.active = segment.MemoryIndex{}
 	}); err != nil {
 		return err
 	}
@@ -283,7 +282,7 @@ func (s *Store) sealActive() error {
 }
 
 func (s *Store) createActive() error {
-	writer, err := createSegment(s.fileSystem, s.getPath(activeName))
+	writer, err := segment.CreateWriter(s.fileSystem, s.getPath(activeName))
 	if err != nil {
 		return err
 	}

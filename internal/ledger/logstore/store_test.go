@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -35,7 +36,7 @@ func TestEveryEntryIsProvedAndFound(t *testing.T) {
 	for _, f := range []*fixture{
 		newFixture(t, smallLayout, 1).grow(700, 3),
 		newFixture(t, smallLayout, 2).grow(1500, 150), // blocks larger than a segment
-		newFixture(t, Layout{FrameBits: 7, SegmentBits: 10}, 3).grow(3500, 20),
+		newFixture(t, segment.Layout{FrameBits: 7, SegmentBits: 10}, 3).grow(3500, 20),
 	} {
 		forEachState(t, f, func(t *testing.T, store *Store) {
 			f.requirePrefix(store)
@@ -50,7 +51,7 @@ func TestEveryEntryIsProvedAndFound(t *testing.T) {
 	}
 }
 
-func convertHashes(hashes []Hash) (converted []tlog.Hash) {
+func convertHashes(hashes []segment.Hash) (converted []tlog.Hash) {
 	for _, hash := range hashes {
 		converted = append(converted, tlog.Hash(hash))
 	}
@@ -58,7 +59,7 @@ func convertHashes(hashes []Hash) (converted []tlog.Hash) {
 }
 
 func TestHashesAndProofsMatchPackageTlog(t *testing.T) {
-	f := newFixture(t, Layout{FrameBits: 6, SegmentBits: 9}, 1).grow(5000, 20)
+	f := newFixture(t, segment.Layout{FrameBits: 6, SegmentBits: 9}, 1).grow(5000, 20)
 	oracle := f.BuildHashReader()
 	forEachState(t, f, func(t *testing.T, store *Store) {
 		for level := range 14 {
@@ -88,7 +89,7 @@ func TestFindByTimeIndexAndHeight(t *testing.T) {
 	segmentStarts := make([]uint64, len(f.blocks))
 	for height := 1; height < len(f.blocks); height++ {
 		segmentStarts[height] = segmentStarts[height-1]
-		if smallLayout.StartsSegment(PositionAfter(&f.blocks[height-1].Header), PositionAfter(&f.blocks[height].Header)) {
+		if smallLayout.StartsSegment(segment.PositionAfter(&f.blocks[height-1].Header), segment.PositionAfter(&f.blocks[height].Header)) {
 			segmentStarts[height] = uint64(height)
 		}
 	}
@@ -144,19 +145,19 @@ func TestLookupIgnoresFingerprintCollision(t *testing.T) {
 }
 
 func TestIdleAndLargeBlocksKeepFramesBounded(t *testing.T) {
-	f := newFixture(t, DefaultLayout, 1)
+	f := newFixture(t, segment.DefaultLayout, 1)
 	for range 17_000 {
 		f.addBlock(time.Second)
 	}
 	for range 20 {
-		f.addBlock(time.Second, make([]byte, maxEntrySize))
+		f.addBlock(time.Second, make([]byte, segment.MaxEntrySize))
 	}
 	f.certify(false)
 	store := f.open(f.newFilledDisk())
 	var entryCounts []int
 	for data, err := range store.ReadFrames(t.Context(), 1, f.Tip.Height) {
 		require.NoError(t, err)
-		frame, err := ParseFrame(data)
+		frame, err := segment.ParseFrame(data)
 		require.NoError(t, errors.Join(err, frame.VerifyChain()))
 		entryCounts = append(entryCounts, len(frame.Entries))
 	}
@@ -196,7 +197,7 @@ func TestAppendRefusesInvalidBlocks(t *testing.T) {
 		"repeated commit":  func(c *commit) { *c = f.commits[0] },
 		"changed entry":    func(c *commit) { c.blocks[0].Entries = [][]byte{[]byte("x")} },
 		"dropped entry":    func(c *commit) { c.blocks[1].Entries = nil },
-		"oversized entry":  func(c *commit) { c.blocks[0].Entries = [][]byte{make([]byte, maxEntrySize+1)} },
+		"oversized entry":  func(c *commit) { c.blocks[0].Entries = [][]byte{make([]byte, segment.MaxEntrySize+1)} },
 		"changed proposer": func(c *commit) { c.blocks[0].Proposer++ },
 		"inner seal":       func(c *commit) { c.blocks[0].Sealed = true },
 		"prepare QC":       func(c *commit) { c.qc.Kind = certificate.KindPrepare },
@@ -269,7 +270,7 @@ func TestReadersRunConcurrentlyWithAppendSyncAndRepair(t *testing.T) {
 	})
 	repeat(func(uint64) error {
 		if segments := store.ListSegments(); len(segments) > 0 {
-			_ = store.reportDamage(segments[len(segments)-1], ErrDamaged)
+			_ = store.reportDamage(segments[len(segments)-1], segment.ErrDamaged)
 		}
 		return f.restoreAll(store, source)
 	})

@@ -5,19 +5,20 @@ import (
 	"iter"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
 // MaxEdgeLength bounds the hashes of an Edge.
-const MaxEdgeLength = (maxTileLevel + 1) * (TileWidth - 1)
+const MaxEdgeLength = (segment.MaxTileLevel + 1) * (segment.TileWidth - 1)
 
 // Edge holds the Merkle nodes of deleted entries that share a tile with a retained one. A proof
 // from frames does not need them, but a tlog-tiles reader fetches whole tiles.
 type Edge struct {
 	// Start is the position before the first retained segment.
-	Start Position
+	Start segment.Position
 	// Hashes has the nodes of each range of IterateEdgeRanges(Start.LogSize), in that order.
-	Hashes []Hash
+	Hashes []segment.Hash
 }
 
 // NodeRange is the nodes [Start, End) of a tree level.
@@ -29,9 +30,9 @@ type NodeRange struct {
 // IterateEdgeRanges yields, highest level first, the complete nodes of each partial tile of a log of logSize entries.
 func IterateEdgeRanges(logSize uint64) iter.Seq[NodeRange] {
 	return func(yield func(NodeRange) bool) {
-		for level := maxTileLevel * TileHeight; level >= 0; level -= TileHeight {
+		for level := segment.MaxTileLevel * segment.TileHeight; level >= 0; level -= segment.TileHeight {
 			end := logSize >> level
-			if start := end &^ (TileWidth - 1); start < end && !yield(NodeRange{level, start, end}) {
+			if start := end &^ (segment.TileWidth - 1); start < end && !yield(NodeRange{level, start, end}) {
 				return
 			}
 		}
@@ -47,8 +48,8 @@ func countEdgeHashes(logSize uint64) (count int) {
 
 // verify checks e against parent, the authentic header before e.Start.
 func (e *Edge) verify(parent *certificate.Header) error {
-	if expected := countEdgeHashes(parent.LogSize); e.Start != PositionAfter(parent) || len(e.Hashes) != expected {
-		return fmt.Errorf("%w: the edge has %d hashes at index %d, expected %d at index %d", ErrDamaged, len(e.Hashes), e.Start.LogSize, expected, parent.LogSize)
+	if expected := countEdgeHashes(parent.LogSize); e.Start != segment.PositionAfter(parent) || len(e.Hashes) != expected {
+		return fmt.Errorf("%w: the edge has %d hashes at index %d, expected %d at index %d", segment.ErrDamaged, len(e.Hashes), e.Start.LogSize, expected, parent.LogSize)
 	}
 	var frontier merkle.Frontier
 	rest := e.Hashes
@@ -59,17 +60,17 @@ func (e *Edge) verify(parent *certificate.Header) error {
 		rest = rest[nodes.End-nodes.Start:]
 	}
 	if frontier.Root() != parent.Root {
-		return fmt.Errorf("%w: the edge does not match the root at index %d", ErrDamaged, parent.LogSize)
+		return fmt.Errorf("%w: the edge does not match the root at index %d", segment.ErrDamaged, parent.LogSize)
 	}
 	return nil
 }
 
 // findNode returns a node of e, or one that its nodes complete.
-func (e *Edge) findNode(level int, index uint64) (Hash, bool) {
+func (e *Edge) findNode(level int, index uint64) (segment.Hash, bool) {
 	if merkle.LastLeaf(level, index) >= e.Start.LogSize {
-		return Hash{}, false
+		return segment.Hash{}, false
 	}
-	rest, height := e.Hashes, level%TileHeight
+	rest, height := e.Hashes, level%segment.TileHeight
 	for nodes := range IterateEdgeRanges(e.Start.LogSize) {
 		if first := index << height; nodes.Level == level-height && first >= nodes.Start {
 			var subtree merkle.Frontier
@@ -80,11 +81,11 @@ func (e *Edge) findNode(level int, index uint64) (Hash, bool) {
 		}
 		rest = rest[nodes.End-nodes.Start:]
 	}
-	return Hash{}, false
+	return segment.Hash{}, false
 }
 
 // ReadEdgeHashes returns the Hashes of an Edge at logSize.
-func (r Reader) ReadEdgeHashes(logSize uint64) (hashes []Hash, err error) {
+func (r Reader) ReadEdgeHashes(logSize uint64) (hashes []segment.Hash, err error) {
 	for nodes := range IterateEdgeRanges(logSize) {
 		level, err := r.ReadHashes(nodes.Level, nodes.Start, nodes.End)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	verificationMagic = "BWLV"
 )
 
-// verificationProgress says that the pass with passID has read every local segment below nextHeight.
+// verificationProgress says that the pass with passID has read every local segment below NextHeight.
 type verificationProgress struct{ passID, nextHeight uint64 }
 
 type verificationState struct {
@@ -66,18 +67,18 @@ func (s *Store) checkLocal(endHeight uint64) (hasEvicted bool, err error) {
 	s.renameMutex.RLock()
 	sealed := s.ListSealed()
 	s.renameMutex.RUnlock()
-	for _, segment := range sealed {
-		if !segment.IsEvicted || segment.Start.BlockCount > endHeight {
+	for _, sealedSegment := range sealed {
+		if !sealedSegment.IsEvicted || sealedSegment.Start.BlockCount > endHeight {
 			continue
 		}
-		if s.IsAssigned(segment.SegmentRange) {
-			return false, fmt.Errorf("the assigned segment at height %d is not fetched yet: %w", segment.Start.BlockCount, ErrUnavailable)
+		if s.IsAssigned(sealedSegment.SegmentRange) {
+			return false, fmt.Errorf("the assigned segment at height %d is not fetched yet: %w", sealedSegment.Start.BlockCount, segment.ErrUnavailable)
 		}
 		hasEvicted = true
 	}
 	for _, gap := range s.Gaps() {
 		if gap.FirstHeight <= endHeight && !s.isEvictedAt(gap.FirstHeight) {
-			return false, fmt.Errorf("heights [%d, %d] await repair: %w", gap.FirstHeight, gap.LastHeight, ErrUnavailable)
+			return false, fmt.Errorf("heights [%d, %d] await repair: %w", gap.FirstHeight, gap.LastHeight, segment.ErrUnavailable)
 		}
 	}
 	return hasEvicted, nil
@@ -91,7 +92,7 @@ func (s *Store) storeVerificationProgress(progress verificationProgress) {
 			progress.nextHeight = min(progress.nextHeight, gap.FirstHeight)
 		}
 	}
-	data := encodeRecord(verificationMagic, recordOverhead+2*8, func(builder *cryptobyte.Builder) {
+	data := segment.EncodeRecord(verificationMagic, segment.RecordOverhead+2*8, func(builder *cryptobyte.Builder) {
 		builder.AddUint64(progress.passID)
 		builder.AddUint64(progress.nextHeight)
 	})
@@ -105,7 +106,7 @@ func (s *Store) loadVerificationProgress(passID uint64) *verificationProgress {
 	var stored verificationProgress
 	data, err := disk.ReadFile(s.fileSystem, s.getPath(verificationName))
 	if err == nil {
-		err = parseRecord(verificationMagic, data, func(input *cryptobyte.String) bool {
+		err = segment.ParseRecord(verificationMagic, data, func(input *cryptobyte.String) bool {
 			return input.ReadUint64(&stored.passID) && input.ReadUint64(&stored.nextHeight)
 		})
 	}

@@ -16,10 +16,11 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
-var errMalformedFile = fmt.Errorf("%w: the search index is malformed", logstore.ErrDamaged)
+var errMalformedFile = fmt.Errorf("%w: the search index is malformed", segment.ErrDamaged)
 
 // maxGroupSize bounds what a damaged file can make a reader allocate.
 const maxGroupSize = 64 << 20
@@ -91,7 +92,7 @@ func (f *indexFile) readBucket(bucket Bucket) (rows []byte, found row, offsets [
 // readEntries returns the entries at the sorted offsets. It decompresses their frames, and hashes nothing.
 func (f *indexFile) readEntries(ctx context.Context, source FrameSource, offsets []uint64, throttle logstore.Throttle) (map[uint64][]byte, error) {
 	entries, start := make(map[uint64][]byte, len(offsets)), f.getStart()
-	var frame logstore.Frame
+	var frame segment.Frame
 	for len(offsets) > 0 {
 		nextFrame := sort.Search(len(f.frames)/frameRecordSize, func(i int) bool { return uint64(binary.BigEndian.Uint32(f.frames[i*frameRecordSize:])) > offsets[0] })
 		if nextFrame == 0 {
@@ -177,13 +178,13 @@ func VerifyAnswer(answer []byte, root certificate.Hash, query Query) (*Result, e
 	var s summary
 	input := cryptobyte.String(answer)
 	if !s.read(&input) || hashSummary(answer[:summarySize]) != root {
-		return nil, fmt.Errorf("%w: the search index is not the certified one", logstore.ErrDamaged)
+		return nil, fmt.Errorf("%w: the search index is not the certified one", segment.ErrDamaged)
 	}
 	rows := make([]row, len(query))
 	for i, bucket := range query {
 		encoded, found, _, ok := readRows(&input, bucket)
 		if !ok || sha256.Sum256(encoded) != s.groupHashes[bucket/groupSize] {
-			return nil, fmt.Errorf("%w: the rows of bucket %d are not the certified ones", logstore.ErrDamaged, bucket)
+			return nil, fmt.Errorf("%w: the rows of bucket %d are not the certified ones", segment.ErrDamaged, bucket)
 		}
 		rows[i] = found
 	}
@@ -200,7 +201,7 @@ func VerifyAnswer(answer []byte, root certificate.Hash, query Query) (*Result, e
 			digest.addEntry(s.parent.LogSize+uint64(offset), merkle.HashLeaf(data))
 		}
 		if expected.entryCount > 0 && certificate.Hash(digest.Sum(nil)) != expected.digest {
-			return nil, fmt.Errorf("%w: an entry of bucket %d in [%d, %d) is omitted or changed", logstore.ErrDamaged, query[i], s.parent.LogSize, s.last.LogSize)
+			return nil, fmt.Errorf("%w: an entry of bucket %d in [%d, %d) is omitted or changed", segment.ErrDamaged, query[i], s.parent.LogSize, s.last.LogSize)
 		}
 	}
 	slices.SortFunc(result.Entries, func(a, b Entry) int { return cmp.Compare(a.Index, b.Index) })

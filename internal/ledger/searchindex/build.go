@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
@@ -37,18 +38,18 @@ type bucketBuilder struct {
 type builder struct {
 	summary
 	classifier *classifier
-	start      logstore.Position
+	start      segment.Position
 	buckets    map[Bucket]*bucketBuilder
 	frames     []byte
 	selected   []Bucket
 }
 
 // Build returns the index file of a sealed segment of a verified log. throttle gets the size of the entries.
-func Build(ctx context.Context, segment logstore.SegmentRange, source FrameSource, readEntry ReadEntryFunc, throttle logstore.Throttle) ([]byte, error) {
-	b := &builder{classifier: newClassifier(readEntry), start: segment.Start, buckets: make(map[Bucket]*bucketBuilder)}
-	var frame logstore.Frame
-	end := segment.Start
-	for data, err := range source.ReadFrames(ctx, segment.Start.BlockCount, segment.End.BlockCount-1) {
+func Build(ctx context.Context, segmentRange segment.SegmentRange, source FrameSource, readEntry ReadEntryFunc, throttle logstore.Throttle) ([]byte, error) {
+	b := &builder{classifier: newClassifier(readEntry), start: segmentRange.Start, buckets: make(map[Bucket]*bucketBuilder)}
+	var frame segment.Frame
+	end := segmentRange.Start
+	for data, err := range source.ReadFrames(ctx, segmentRange.Start.BlockCount, segmentRange.End.BlockCount-1) {
 		if err == nil {
 			err = frame.Parse(data)
 		}
@@ -64,13 +65,13 @@ func Build(ctx context.Context, segment logstore.SegmentRange, source FrameSourc
 		}
 		end = frame.End()
 	}
-	if end != segment.End {
-		return nil, fmt.Errorf("%w: the frames of %s end before height %d", logstore.ErrDamaged, segment.FileName(), end.BlockCount)
+	if end != segmentRange.End {
+		return nil, fmt.Errorf("%w: the frames of %s end before height %d", segment.ErrDamaged, segmentRange.FileName(), end.BlockCount)
 	}
 	return b.encode(), nil
 }
 
-func (b *builder) addFrame(frame *logstore.Frame) (byteCount int, err error) {
+func (b *builder) addFrame(frame *segment.Frame) (byteCount int, err error) {
 	if len(b.frames) == 0 {
 		b.parent = frame.Parent
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -63,13 +64,13 @@ func (d *Directory) Check(height uint64) (root certificate.Hash, size int, err e
 	file, err := disk.ReadFile(d.fileSystem, d.getPath(height))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return root, 0, logstore.ErrUnavailable
+		return root, 0, segment.ErrUnavailable
 	case disk.IsUnreadable(err):
-		err = fmt.Errorf("%w: %w", logstore.ErrDamaged, err)
+		err = fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	case err == nil:
 		root, err = ReadRoot(file)
 	}
-	if errors.Is(err, logstore.ErrDamaged) {
+	if errors.Is(err, segment.ErrDamaged) {
 		err = errors.Join(err, d.Remove(height))
 	}
 	return root, len(file), err
@@ -84,7 +85,7 @@ func (d *Directory) Remove(height uint64) error {
 func (d *Directory) BuildAnswer(ctx context.Context, height uint64, source FrameSource, query Query, throttle logstore.Throttle) ([]byte, error) {
 	file, err := d.fileSystem.OpenFile(d.getPath(height), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("the search index at height %d: %w", height, logstore.ErrUnavailable)
+		return nil, fmt.Errorf("the search index at height %d: %w", height, segment.ErrUnavailable)
 	}
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -59,11 +59,11 @@ func (s *summary) read(input *cryptobyte.String) bool {
 	return ok
 }
 
-func (s *summary) getStart() logstore.Position {
+func (s *summary) getStart() segment.Position {
 	if s.parent == (certificate.Header{}) {
-		return logstore.Position{}
+		return segment.Position{}
 	}
-	return logstore.PositionAfter(&s.parent)
+	return segment.PositionAfter(&s.parent)
 }
 
 func hashSummary(encoded []byte) certificate.Hash {
@@ -113,7 +113,7 @@ func (d *bucketDigest) addEntry(index uint64, leafHash certificate.Hash) {
 func ReadRoot(file []byte) (certificate.Hash, error) {
 	end := len(file) - crc32.Size
 	if end < len(filePrefix)+summarySize || !bytes.HasPrefix(file, []byte(filePrefix)) || crc32.Checksum(file[:end], castagnoli) != binary.BigEndian.Uint32(file[end:]) {
-		return certificate.Hash{}, fmt.Errorf("%w: the search index does not match its checksum", logstore.ErrDamaged)
+		return certificate.Hash{}, fmt.Errorf("%w: the search index does not match its checksum", segment.ErrDamaged)
 	}
 	return hashSummary(file[len(filePrefix):][:summarySize]), nil
 }

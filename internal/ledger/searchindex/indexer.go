@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -28,7 +29,7 @@ type Indexer struct {
 	// unbuildable holds the segments that refer to a deleted entry.
 	unbuildable map[uint64]bool
 	// unreadableCount calls of ComputeNext could not read the blocks before unreadableEnd.
-	unreadableEnd   logstore.Position
+	unreadableEnd   segment.Position
 	unreadableCount int
 }
 
@@ -78,7 +79,7 @@ func (x *Indexer) ComputeNext(ctx context.Context, certified []state.SearchRoot)
 }
 
 // countUnreadable records a failure to read the blocks before end, and reports whether they count as lost. A backfill that advances starts the count again.
-func (x *Indexer) countUnreadable(end logstore.Position) (isLost bool) {
+func (x *Indexer) countUnreadable(end segment.Position) (isLost bool) {
 	if end != x.unreadableEnd {
 		x.unreadableEnd, x.unreadableCount = end, 0
 	}
@@ -99,7 +100,7 @@ func (x *Indexer) findSegment(height uint64) (logstore.SealedSegment, bool) {
 }
 
 // buildFile returns a zero root for a segment that refers to a deleted entry.
-func (x *Indexer) buildFile(ctx context.Context, segment logstore.SegmentRange) (certificate.Hash, error) {
+func (x *Indexer) buildFile(ctx context.Context, segment segment.SegmentRange) (certificate.Hash, error) {
 	reader := x.store.NewReader(ctx, nil)
 	file, err := Build(ctx, segment, x.store, func(index uint64) ([]byte, error) {
 		entries, err := reader.ReadEntries(index, index+1)
@@ -181,8 +182,8 @@ func (x *Indexer) removeUnused(sealed []logstore.SealedSegment, endHeight uint64
 
 // Answer answers query for the segment that starts at height. It refuses an evicted one, which its holders serve faster.
 func (x *Indexer) Answer(ctx context.Context, height uint64, query Query, throttle logstore.Throttle) ([]byte, error) {
-	if segment, found := x.findSegment(height); !found || segment.IsEvicted {
-		return nil, fmt.Errorf("no local segment starts at height %d: %w", height, logstore.ErrUnavailable)
+	if sealedSegment, found := x.findSegment(height); !found || sealedSegment.IsEvicted {
+		return nil, fmt.Errorf("no local segment starts at height %d: %w", height, segment.ErrUnavailable)
 	}
 	return x.directory.BuildAnswer(ctx, height, x.store, query, throttle)
 }

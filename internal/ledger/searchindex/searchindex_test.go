@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
@@ -51,7 +52,7 @@ func TestRootAndBucketsAreFixed(t *testing.T) {
 	block := chain.Append(time.Second, entries...)
 	require.NoError(t, store.Append([]*certificate.Block{block}, new(chain.Certify(certificate.KindCommit, chain.Tip).QC)))
 	require.Value(store.Sync())
-	file := require.Value(searchindex.Build(t.Context(), logstore.SegmentRange{End: logstore.PositionAfter(&chain.Tip)}, store, nil, searchindex.Unthrottled))
+	file := require.Value(searchindex.Build(t.Context(), segment.SegmentRange{End: segment.PositionAfter(&chain.Tip)}, store, nil, searchindex.Unthrottled))
 	root := require.Value(searchindex.ReadRoot(file))
 	require.Equal(t, "the root", root.String(), "a3a993755a45fa0d4f936bf3836dcfd27cac88308ac55bf83afd20638c068b42")
 
@@ -66,7 +67,7 @@ func TestRootAndBucketsAreFixed(t *testing.T) {
 		changed := bytes.Clone(answer)
 		changed[offset]++
 		for _, wrong := range [][]byte{changed, answer[:offset]} {
-			if _, err := searchindex.VerifyAnswer(wrong, root, query); !errors.Is(err, logstore.ErrDamaged) {
+			if _, err := searchindex.VerifyAnswer(wrong, root, query); !errors.Is(err, segment.ErrDamaged) {
 				t.Fatalf("an answer that is changed or truncated at offset %d gave %v", offset, err)
 			}
 		}
@@ -76,7 +77,7 @@ func TestRootAndBucketsAreFixed(t *testing.T) {
 		changed[offset] ^= 0x81
 		_, _ = searchindex.BuildAnswer(t.Context(), bytes.NewReader(changed), store, query, searchindex.Unthrottled)
 		_, err := searchindex.ReadRoot(changed)
-		require.Equal(t, "whether the damage is found", errors.Is(err, logstore.ErrDamaged), true)
+		require.Equal(t, "whether the damage is found", errors.Is(err, segment.ErrDamaged), true)
 	}
 }
 

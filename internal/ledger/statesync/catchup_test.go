@@ -10,7 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -219,7 +219,7 @@ func TestBackfillIsCountedAndThrottled(t *testing.T) {
 	for data, err := range h.Source.Store.ReadFrames(t.Context(), gap.FirstHeight, gap.LastHeight) {
 		require.NoError(t, err)
 		expectedBytes += len(data)
-		missingCount -= uint64(len(require.Value(logstore.ParseFrame(data)).Entries))
+		missingCount -= uint64(len(require.Value(segment.ParseFrame(data)).Entries))
 	}
 	if missingCount != 0 {
 		t.Errorf("CountMissingEntries differs by %d from the entries of gap %v", int64(missingCount), gap)

@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -134,7 +135,7 @@ func (c *Client) shouldSkipTo(header *certificate.Header, maxLag uint64) bool {
 }
 
 func (c *Client) isInLaterSegment(tip, header *certificate.Header) bool {
-	return header.Height > tip.Height && c.ledger.Options().Store.Layout.StartsSegment(logstore.PositionAfter(tip), logstore.PositionAfter(header))
+	return header.Height > tip.Height && c.ledger.Options().Store.Layout.StartsSegment(segment.PositionAfter(tip), segment.PositionAfter(header))
 }
 
 // findTarget asks every peer for its tip, and returns the highest that is

@@ -12,7 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -38,10 +38,10 @@ func alterLastChunk(kind requestKind, alter func([]byte) []byte) behavior {
 }
 
 // alterFrames returns a behavior that changes frames, and gives them a valid checksum.
-func alterFrames(alter func(*logstore.Frame)) behavior {
+func alterFrames(alter func(*segment.Frame)) behavior {
 	return overrideRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
 		for index := len(chunks) / 2; index < len(chunks); index++ {
-			frame, _ := logstore.ParseFrame(chunks[index])
+			frame, _ := segment.ParseFrame(chunks[index])
 			alter(frame)
 			chunks[index] = frame.Encode()
 		}
@@ -120,12 +120,12 @@ func listFaultyBehaviors(t *testing.T, h *ledgertest.History) map[string]behavio
 			return tip.Encode()
 		}),
 		"flips a bit of a frame": alterLastChunk(requestFrames, flipLastBit),
-		"alters an entry": alterFrames(func(frame *logstore.Frame) {
+		"alters an entry": alterFrames(func(frame *segment.Frame) {
 			if len(frame.Entries) > 0 {
 				frame.Entries[0] = flipLastBit(frame.Entries[0])
 			}
 		}),
-		"alters a QC": alterFrames(func(frame *logstore.Frame) {
+		"alters a QC": alterFrames(func(frame *segment.Frame) {
 			if frame.Certified != nil {
 				frame.Certified.QC.Signatures[0][0] ^= 1
 			}

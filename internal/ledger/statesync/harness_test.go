@@ -13,7 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // A behavior answers a request in place of a peer, given the data chunks of the honest response.
@@ -85,7 +85,7 @@ func listChunks(server *Server, r request) (chunks [][]byte) {
 	var response bytes.Buffer
 	_ = server.answerRequest(context.Background(), r, &response)
 	for {
-		chunk, err := readChunk(&response, logstore.MaxFrameSize, nil)
+		chunk, err := readChunk(&response, segment.MaxFrameSize, nil)
 		if errors.Is(err, io.EOF) {
 			return chunks
 		}

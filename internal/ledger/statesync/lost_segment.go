@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // restoreBelowLostSegment restores an older segment of a gap whose last segment the peers have lost, and reports
@@ -23,7 +24,7 @@ func (c *Client) restoreBelowLostSegment(ctx context.Context, peers *peerSet, ga
 }
 
 // fetchLastSegmentStart returns the last authentic frame that source has at the start of a segment in gap.
-func (c *Client) fetchLastSegmentStart(ctx context.Context, peers *peerSet, source *peer, gap logstore.Gap) (*logstore.Frame, error) {
+func (c *Client) fetchLastSegmentStart(ctx context.Context, peers *peerSet, source *peer, gap logstore.Gap) (*segment.Frame, error) {
 	// The limit keeps a faulty source from naming every height in turn.
 	const maxSegmentCount = 4
 	for range maxSegmentCount {
@@ -46,7 +47,7 @@ func (c *Client) fetchLastSegmentStart(ctx context.Context, peers *peerSet, sour
 
 // fetchConfirmedFrame returns source's frame at height if more than f members serve the same one. A QC
 // of retired keys proves nothing, but one of those members is honest, and has the frame in its log.
-func (c *Client) fetchConfirmedFrame(ctx context.Context, peers *peerSet, source *peer, height uint64) (*logstore.Frame, error) {
+func (c *Client) fetchConfirmedFrame(ctx context.Context, peers *peerSet, source *peer, height uint64) (*segment.Frame, error) {
 	frame, err := fetchConsistentFrame(ctx, source, height)
 	if err != nil {
 		return nil, err
@@ -58,7 +59,7 @@ func (c *Client) fetchConfirmedFrame(ctx context.Context, peers *peerSet, source
 	for _, record := range peers.leaseAll() {
 		var err error
 		if memberCount <= faultLimit {
-			var other *logstore.Frame
+			var other *segment.Frame
 			if other, err = fetchConsistentFrame(ctx, &record.peer, height); err == nil && other.Last == frame.Last {
 				memberCount++
 			}
@@ -72,12 +73,12 @@ func (c *Client) fetchConfirmedFrame(ctx context.Context, peers *peerSet, source
 }
 
 // fetchConsistentFrame returns the frame that starts at height, with hashes that lead from its parent to its last header.
-func fetchConsistentFrame(ctx context.Context, source *peer, height uint64) (*logstore.Frame, error) {
+func fetchConsistentFrame(ctx context.Context, source *peer, height uint64) (*segment.Frame, error) {
 	for data, err := range source.ReadFrames(ctx, height, height) {
 		if err != nil {
 			return nil, err
 		}
-		frame, err := logstore.ParseFrame(data)
+		frame, err := segment.ParseFrame(data)
 		if err != nil {
 			return nil, err
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -156,5 +156,5 @@ func (p *peer) FindSegment(ctx context.Context, height uint64) (uint64, error) {
 
 // ReadFrames implements logstore.Source.
 func (p *peer) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
-	return p.fetchChunks(ctx, request{requestFrames, firstHeight, lastHeight}, logstore.MaxFrameSize)
+	return p.fetchChunks(ctx, request{requestFrames, firstHeight, lastHeight}, segment.MaxFrameSize)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -44,11 +45,11 @@ func newLossFixture(t *testing.T) *lossFixture {
 
 // damageSegment flips a bit in a local segment, and returns the gap that the scrub makes of it.
 func (f *lossFixture) damageSegment(index int) logstore.Gap {
-	segment := f.local.Store.ListSealed()[index]
-	require.NoError(f.t, f.fileSystem.FlipBit(path.Join(ledgertest.DataDirectory, ledger.LogDirectory, "segments", segment.FileName()), 100, 0))
-	err := f.local.Store.Scrub(f.t.Context(), segment.Start.BlockCount, func(context.Context, int) error { return nil })
-	require.Equal(f.t, "the scrub finds the damage", errors.Is(err, logstore.ErrDamaged), true)
-	return logstore.Gap{FirstHeight: segment.Start.BlockCount, LastHeight: segment.End.BlockCount - 1, IsDamaged: true}
+	sealedSegment := f.local.Store.ListSealed()[index]
+	require.NoError(f.t, f.fileSystem.FlipBit(path.Join(ledgertest.DataDirectory, ledger.LogDirectory, "segments", sealedSegment.FileName()), 100, 0))
+	err := f.local.Store.Scrub(f.t.Context(), sealedSegment.Start.BlockCount, func(context.Context, int) error { return nil })
+	require.Equal(f.t, "the scrub finds the damage", errors.Is(err, segment.ErrDamaged), true)
+	return logstore.Gap{FirstHeight: sealedSegment.Start.BlockCount, LastHeight: sealedSegment.End.BlockCount - 1, IsDamaged: true}
 }
 
 // startRepairs calls Repair as a member does, until the end of the test.

@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
@@ -181,17 +182,17 @@ func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error)
 
 // skipToSegment moves the tip into the segment that holds anchor, if that is far ahead or the next block is unavailable.
 func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *certificate.Header) error {
-	tip, layout, end := c.ledger.Store.Tip().Header, c.ledger.Options().Store.Layout, logstore.PositionAfter(anchor)
-	if !c.shouldSkipTo(anchor, c.ledger.Options().SnapshotLag/2) || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
+	tip, layout, end := c.ledger.Store.Tip().Header, c.ledger.Options().Store.Layout, segment.PositionAfter(anchor)
+	if !c.shouldSkipTo(anchor, c.ledger.Options().SnapshotLag/2) || !layout.StartsSegment(segment.PositionAfter(&tip), end) {
 		return nil
 	}
 	if err := c.authenticateRetired(ctx, peers, anchor, func(header *certificate.Header) bool {
-		return !layout.StartsSegment(logstore.PositionAfter(header), end)
+		return !layout.StartsSegment(segment.PositionAfter(header), end)
 	}); err != nil {
 		return err
 	}
 	var (
-		firstFrame *logstore.Frame
+		firstFrame *segment.Frame
 		firstRun   ledger.Run
 	)
 	if err := peers.tryPeers(ctx, func(source *peer) error {
@@ -207,7 +208,7 @@ func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *cert
 			return err
 		}
 		firstFrame = verifier.first
-		if afterFirst := logstore.PositionAfter(&firstRun.Blocks[0].Header); firstFrame.FirstHeight() != height ||
+		if afterFirst := segment.PositionAfter(&firstRun.Blocks[0].Header); firstFrame.FirstHeight() != height ||
 			!layout.StartsSegment(firstFrame.Start(), afterFirst) || layout.StartsSegment(afterFirst, end) {
 			return fmt.Errorf("height %d does not start the segment of height %d", height, anchor.Height)
 		}
@@ -226,7 +227,7 @@ func (c *Client) repairUntilRestored(ctx context.Context, peers *peerSet, restor
 	for {
 		err := restore()
 		gaps := c.ledger.Store.Gaps()
-		if len(gaps) == 0 && errors.Is(err, logstore.ErrUnavailable) && c.ledger.Store.Archive() != nil {
+		if len(gaps) == 0 && errors.Is(err, segment.ErrUnavailable) && c.ledger.Store.Archive() != nil {
 			return fmt.Errorf("%w: %w", errNoSource, err) // the archive has failed
 		}
 		if !logstore.IsMissing(err) || len(gaps) == 0 {

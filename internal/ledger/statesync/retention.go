@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -81,15 +82,15 @@ func (c *Client) fetchKeptSnapshot(ctx context.Context, source *peer, kept logst
 
 // DeleteExpired is Ledger.DeleteExpired, with one random member as the source of Merkle nodes.
 func (c *Client) DeleteExpired(ctx context.Context) error {
-	return c.ledger.DeleteExpired(ctx, func(logSize uint64) (hashes []logstore.Hash, _ error) {
+	return c.ledger.DeleteExpired(ctx, func(logSize uint64) (hashes []segment.Hash, _ error) {
 		source := c.selectRandomPeer()
 		if source == nil {
 			return nil, errNoSource
 		}
 		defer source.closeStream()
 		data, err := source.fetchValue(ctx, request{kind: requestEdge, first: logSize})
-		for ; len(data) >= len(logstore.Hash{}); data = data[len(logstore.Hash{}):] {
-			hashes = append(hashes, logstore.Hash(data))
+		for ; len(data) >= len(segment.Hash{}); data = data[len(segment.Hash{}):] {
+			hashes = append(hashes, segment.Hash(data))
 		}
 		return hashes, err
 	})
@@ -129,5 +130,5 @@ func (s *Server) writeEdge(ctx context.Context, logSize uint64, output io.Writer
 	if err != nil {
 		return err
 	}
-	return writeChunk(output, chunkData, logstore.EncodeHashTile(hashes))
+	return writeChunk(output, chunkData, segment.EncodeHashTile(hashes))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // A RetiredChain authenticates the frames of retired memberships, whose keys
@@ -39,7 +40,7 @@ func (c *RetiredChain) Extend(ctx context.Context, source logstore.Source, first
 		return nil
 	}
 	var (
-		frame        logstore.Frame
+		frame        segment.Frame
 		parent, last certificate.Header
 		hashes       = make(map[uint64]certificate.Hash)
 	)
@@ -70,7 +71,7 @@ func (c *RetiredChain) Extend(ctx context.Context, source logstore.Source, first
 	return nil
 }
 
-func (c *RetiredChain) hasFrame(frame *logstore.Frame) bool {
+func (c *RetiredChain) hasFrame(frame *segment.Frame) bool {
 	hash, found := c.frameHashes[frame.Last.Height]
 	return found && hash == frame.Last.Hash()
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 	// minEntryMemorySize is that of the slice of an empty entry.
 	minEntryMemorySize = 24
 	// maxUncertifiedSize bounds the decoded blocks that wait for a later frame's QC.
-	maxUncertifiedSize = 4 * logstore.MaxFrameSize
+	maxUncertifiedSize = 4 * segment.MaxFrameSize
 )
 
 // A FrameVerifier turns the consecutive frames of one untrusted source into runs.
@@ -24,7 +24,7 @@ type FrameVerifier struct {
 	retired    *RetiredChain
 	nextHeight uint64
 	// first is the first frame, and last the last header of the latest one.
-	first *logstore.Frame
+	first *segment.Frame
 	last  certificate.Header
 	// uncertified are the blocks after the latest QC.
 	uncertified []*certificate.Block
@@ -42,7 +42,7 @@ func NewFrameVerifier(council *certificate.Council, retired *RetiredChain, first
 // certifies: none if it has no QC. They may start below the first height.
 // After an error the verifier must not be used again.
 func (v *FrameVerifier) Verify(data []byte) (ledger.Run, error) {
-	frame, err := logstore.ParseFrame(data)
+	frame, err := segment.ParseFrame(data)
 	if err != nil {
 		return ledger.Run{}, err
 	}

@@ -24,7 +24,9 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 	"github.com/bulwark-council/bulwark/internal/api"
+	"github.com/bulwark-council/bulwark/internal/api/submit"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
@@ -85,7 +87,7 @@ type Council struct {
 	group        sync.WaitGroup
 	store        *logstore.Store
 	disk         *memdisk.Disk
-	layout       logstore.Layout
+	layout       segment.Layout
 	genesisRules certificate.RulesVersion
 	// firstHeader is the encoded certified header of the first block.
 	firstHeader []byte
@@ -109,18 +111,18 @@ type queuedInput struct {
 // Run calls test with a council under a simulated clock.
 func Run(t *testing.T, memberCount int, test func(*testing.T, *Council)) {
 	t.Helper()
-	RunWithLayout(t, memberCount, logstore.DefaultLayout, test)
+	RunWithLayout(t, memberCount, segment.DefaultLayout, test)
 }
 
 // RunWithLayout is Run with the given sizes of the log's frames and segments.
-func RunWithLayout(t *testing.T, memberCount int, layout logstore.Layout, test func(*testing.T, *Council)) {
+func RunWithLayout(t *testing.T, memberCount int, layout segment.Layout, test func(*testing.T, *Council)) {
 	t.Helper()
 	runCouncil(t, councilSpec{memberCount, layout, certificate.LatestRules}, test)
 }
 
 type councilSpec struct {
 	memberCount int
-	layout      logstore.Layout
+	layout      segment.Layout
 	rules       certificate.RulesVersion
 }
 
@@ -135,7 +137,7 @@ func runCouncil(t *testing.T, spec councilSpec, test func(*testing.T, *Council))
 // Start returns a council that runs until the test ends.
 func Start(t testing.TB, memberCount int) *Council {
 	t.Helper()
-	return startCouncil(t, councilSpec{memberCount, logstore.DefaultLayout, certificate.LatestRules})
+	return startCouncil(t, councilSpec{memberCount, segment.DefaultLayout, certificate.LatestRules})
 }
 
 func startCouncil(t testing.TB, spec councilSpec) *Council {
@@ -330,7 +332,7 @@ func (c *Council) commitBlock() {
 	c.machine.Commit(layer)
 	c.latest.Store(c.chain.Council)
 	for _, member := range c.Members {
-		member.Server.Resolve(layer.Ordered(), []api.BlockArrival{{LogSize: block.Header.LogSize, ArrivedAt: time.Now().Add(-VoteDelay)}})
+		member.Server.Submissions.Resolve(layer.Ordered(), []submit.BlockArrival{{LogSize: block.Header.LogSize, ArrivedAt: time.Now().Add(-VoteDelay)}})
 	}
 }
 

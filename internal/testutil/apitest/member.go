@@ -111,7 +111,7 @@ func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 			err = m.council.Enqueue(input)
 		}
 		if err != nil {
-			m.Server.Refuse(input, err)
+			m.Server.Submissions.Refuse(input, err)
 		}
 	}
 }

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // RunWithRules is Run with a council that starts under an earlier rules version.
 func RunWithRules(t *testing.T, memberCount int, rules certificate.RulesVersion, test func(*testing.T, *Council)) {
 	t.Helper()
-	runCouncil(t, councilSpec{memberCount, logstore.DefaultLayout, rules}, test)
+	runCouncil(t, councilSpec{memberCount, segment.DefaultLayout, rules}, test)
 }
 
 // SwitchToLatestRules has every member declare its readiness until the latest rules version is in force.

@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -82,7 +83,7 @@ func (h *History) TryOpenLedger(fileSystem disk.FS, snapshotLag uint64) (*ledger
 		return nil, err
 	}
 	return ledger.Open(fileSystem, DataDirectory, h.Genesis, h.GenesisEntries, ledger.Options{
-		Store: logstore.Options{Layout: logstore.Layout{FrameBits: 3, SegmentBits: 7}}, SnapshotLag: snapshotLag,
+		Store: logstore.Options{Layout: segment.Layout{FrameBits: 3, SegmentBits: 7}}, SnapshotLag: snapshotLag,
 	})
 }
 

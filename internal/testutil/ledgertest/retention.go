@@ -6,7 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -57,7 +57,7 @@ func (h *History) GrowUntilExpiry() (retainedIndex uint64) {
 // DeleteExpired lets local delete without a peer.
 func (h *History) DeleteExpired(local *ledger.Ledger) {
 	h.test.Helper()
-	require.NoError(h.test, local.DeleteExpired(h.test.Context(), func(uint64) ([]logstore.Hash, error) { return nil, logstore.ErrUnavailable }))
+	require.NoError(h.test, local.DeleteExpired(h.test.Context(), func(uint64) ([]segment.Hash, error) { return nil, segment.ErrUnavailable }))
 }
 
 // CheckRetained checks that local has deleted a part of the log, has no gap, and proves every entry from retainedIndex on.
@@ -73,6 +73,6 @@ func (h *History) CheckRetained(local *ledger.Ledger, retainedIndex uint64) {
 			h.test.Fatalf("entry %d has no valid proof: %v", index, err)
 		}
 	}
-	_, err := local.Store.ReadHashes(logstore.TileHeight, 0, h.Chain.Tip.LogSize>>logstore.TileHeight)
+	_, err := local.Store.ReadHashes(segment.TileHeight, 0, h.Chain.Tip.LogSize>>segment.TileHeight)
 	require.NoError(h.test, err)
 }

@@ -15,3 +15,6 @@ uploads are searched likewise.
 **Rejected.** Keeping seven days of subjects beside the cursor: 180 million requests at the normal load.
 
 **Test.** `TestResumedAndRangedReadsEqualOneScan` compares filters, random ranges and resumed CSV and JSON exports of a random log with one scan.
+
+**An old ID.** A principal could cite an ID in a lost segment, and so fail every search and export of recent entries. If the ID is too old to have been pending, an unreadable segment now gives a warning.
+The row lacks its target, and matches every filter on names, so no match is omitted. `TestRefusedReviewOfAnOldIDNeedsNoOldSegment` covers it.

@@ -1,13 +1,13 @@
 # A leader that is always nearly late stays, and exceeds its p99
 
-Open. The adversary search found it on the new request path. The expected failure is `TestLeaderThatIsAlwaysNearlyLateMeetsItsBound`.
+Fixed by the last two options below; [slow-leaders](../../slow-leaders.md#a-leader-that-is-always-nearly-late) has the figures. The adversary search found it on the new request path. The test is `TestLeaderThatIsAlwaysNearlyLateMeetsItsBound`.
 
 The p99 under a Byzantine leader that is never replaced must be at most 450 ms. The earlier design timed each request until its commit, and added up the time for which requests were overdue.
 The new one times only the cut. So the inline timeout, the batch, the repair of withheld cuts and the votes all come on top of T.
 
 These are simulated runs of seven members at 100 requests a second. The leader drops inline requests and delays the QCs of manifests, and the Byzantine members withhold their votes.
 
-| Delay | Earlier design | New, as first built | New, now |
+| Delay | Earlier design | New, as first built | Before the fix |
 |---|---|---|---|
 | 60 ms | 300 ms | 323 ms | 296 ms |
 | 120 ms | Replaced | 488 ms | 357 ms |
@@ -19,7 +19,7 @@ The search also found a p99 of 759 ms, with light clients whose calls Byzantine 
 
 **What helped.** An origin with four batches in no cut added only one in each T, and a slow leader kept it in that state. The limit is now eight, and ends as soon as a cut names one.
 
-**Options that were not built:**
+**Options:**
 
 - Timing commits again. Byzantine relays and origins can slow the commits of a correct leader, so this is the rule that broke P8.
 - A shorter T for lateness that lasts. A correct leader needs up to 170 ms for a QC that its origin withholds, so the gain is under 60 ms.

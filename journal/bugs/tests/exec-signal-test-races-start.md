@@ -14,3 +14,6 @@ On a busy machine the command had already printed its first line, and the test h
 A wrapper shell was tried: dash drops variables such as `A-B`, dash and bash rewrite `IFS` and add `PWD`, and a waiting bash discards SIGQUIT.
 Two other ways were rejected without being built. A stop by ptrace disables setuid commands such as `sudo`. A second copy of `bulwark` would need
 a mode that runs any command unchecked, and raw system calls on Linux, since Go's signal handlers could lose a signal during the exec.
+
+A later review considered withholding the signal if the command already has a handler for it. That would pass the test, but lose a signal that came just before the fork while `exec` was stalled.
+No observer can order the two events either: a witness gives only an upper bound on the time at which a signal was sent, and a lower one is needed.

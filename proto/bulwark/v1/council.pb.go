@@ -602,7 +602,7 @@ type LoadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A request that an honest member admitted longer ago is committed, unless its principal has a backlog or the council is overloaded.
 	DelayMs uint32 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	// Requests wait, and nothing has been committed for 300 ms, or delay_ms is at least 1,000.
+	// Requests wait, and nothing has been committed for 300 ms.
 	IsStalled bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// The requests of many principals exceed the capacity of the council or of this member.
 	IsOverloaded  bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`

@@ -15,23 +15,28 @@ const (
 	envelopePrefixSize = 5
 )
 
-// NewHTTPClient returns a client for the Connect protocol that follows no redirect and bounds errors.
+// NewHTTPClient returns a client for the Connect protocol that follows no redirect, bounds errors, and sends each message of a stream in one write.
 func NewHTTPClient(transport http.RoundTripper) *http.Client {
 	return &http.Client{
-		Transport:     errorLimitTransport{transport},
+		Transport:     connectTransport{transport},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
 
-type errorLimitTransport struct{ http.RoundTripper }
+type connectTransport struct{ http.RoundTripper }
 
-func (t errorLimitTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t connectTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	isStream := strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
+	if isStream && request.Body != nil && request.GetBody == nil {
+		request = request.WithContext(request.Context()) // a RoundTripper must not modify its argument
+		request.Body = &messageReader{envelopeReader{ReadCloser: request.Body}}
+	}
 	response, err := t.RoundTripper.RoundTrip(request)
 	switch {
 	case err != nil:
 	case response.StatusCode != http.StatusOK:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorSize)
-	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+"):
+	case isStream:
 		response.Body = &envelopeReader{ReadCloser: response.Body}
 	}
 	return response, err
@@ -65,4 +70,18 @@ func (r *envelopeReader) Read(buffer []byte) (count int, err error) {
 		r.prefix = r.prefix[:0]
 	}
 	return count, err
+}
+
+// messageReader returns the prefix of a message together with its content. Connect writes them to a pipe one after
+// the other, and net/http sends the result of each Read at once, so each message would otherwise take two packets.
+type messageReader struct{ envelopeReader }
+
+func (r *messageReader) Read(buffer []byte) (int, error) {
+	isAtPrefix := r.remainingSize == 0
+	prefixSize, err := r.envelopeReader.Read(buffer)
+	if err != nil || !isAtPrefix || r.remainingSize == 0 || prefixSize == len(buffer) {
+		return prefixSize, err
+	}
+	contentSize, err := r.envelopeReader.Read(buffer[prefixSize:])
+	return prefixSize + contentSize, err
 }

@@ -1,0 +1,2 @@
+// Package logrecord describes verified log entries for an auditor, and selects them with a Filter.
+package logrecord

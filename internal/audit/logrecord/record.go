@@ -1,0 +1,76 @@
+package logrecord
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/describe"
+)
+
+// Record is a verified log entry with its index, and what it refers to.
+type Record struct {
+	Index     uint64    `json:"index"`
+	BlockTime time.Time `json:"time"`
+	*certificate.Entry
+	// Verdict is "approve" or "deny" for a review. Decision.Outcome says whether it counted.
+	Verdict string `json:"verdict,omitzero"`
+	// Subject is the request that a review, cancellation, redemption or revocation
+	// cites. It is nil if the council found no such request.
+	Subject *describe.Subject `json:"subject,omitzero"`
+	// Changes are those of a governance request, or in the first entry those of the genesis, or those of Inheritance.
+	Changes certificate.ChangeSet `json:"changes,omitzero"`
+	// Inheritance is set in the first inheritance entry of a block.
+	Inheritance *certificate.InheritancePart `json:"inheritance,omitzero"`
+	// Diff is set by DescribeChanges.
+	*changeset.Diff
+	// IsUnlinked means that the linker has not found the request that the entry cites.
+	IsUnlinked bool `json:"-"`
+	// HasUnreadableTarget means that the request may be in blocks that no source has served.
+	HasUnreadableTarget bool `json:"-"`
+}
+
+// SetTarget records the cited request, or nil if it was not found. The use of one resource of a fleet has that as its subject,
+// unless it was denied and target does not cover it: its signer chose the action and the resource.
+func (r *Record) SetTarget(target *describe.Subject) {
+	r.IsUnlinked = target == nil
+	switch request := r.Request; {
+	case request.IsFleetUse() && target != nil && target.Action == request.Action && target.Resources.Contains(request.Resource):
+		r.Subject = &describe.Subject{Kind: target.Kind, Action: target.Action, Resource: request.Resource, BreakGlass: target.BreakGlass}
+	case describe.NeedsLookup(request) || r.Decision.Outcome == certificate.OutcomeDenied:
+		r.Subject = target
+	}
+}
+
+// ParseRecord returns the record of the entry at index, with what the entry alone tells.
+func ParseRecord(index uint64, data []byte) (Record, error) {
+	entry, err := certificate.ParseEntry(data)
+	if err != nil {
+		return Record{}, fmt.Errorf("certified entry at index %d: %w", index, err)
+	}
+	record := Record{Index: index, BlockTime: entry.Time.Time(), Entry: entry, Subject: describe.ReadCitedSubject(entry)}
+	switch request := entry.Request; {
+	case request == nil:
+	case request.Kind == certificate.RequestReview:
+		record.Verdict = request.Verdict()
+	case request.Kind == certificate.RequestGovernance && len(request.Parts) == 0:
+		record.Changes, _ = certificate.ParseChangeSet(request.Payload) // the council has denied a malformed one
+	}
+	return record, nil
+}
+
+// DescribeChanges sets the diff of a governance request whose Changes are known.
+func (r *Record) DescribeChanges(council *certificate.Council) {
+	if r.Request != nil && r.Changes != nil {
+		r.Diff = changeset.DescribeLogged(r.Entry, r.Changes, council)
+	}
+}
+
+// ListChanges returns the changes of the record or of its subject.
+func (r *Record) ListChanges() certificate.ChangeSet {
+	if r.Subject != nil {
+		return r.Subject.Changes
+	}
+	return r.Changes
+}

@@ -1,0 +1,44 @@
+package audit
+
+import (
+	"context"
+	"errors"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+)
+
+// Council returns the trust root with every membership change that the reader knows.
+func (r *Reader) Council() *certificate.Council { return r.config.Council() }
+
+var errScanStopped = errors.New("scan stopped")
+
+// Search calls yield for each matching entry in log order, until it returns
+// false. It verifies every block in the filter's range, or the certified search
+// index of its segment, so no source can leave a match out.
+func (r *Reader) Search(ctx context.Context, filter logrecord.Filter, yield func(logrecord.Record) bool) (Coverage, error) {
+	tip, err := r.fetchTipForRange(ctx, filter.Range)
+	if err != nil {
+		return Coverage{}, err
+	}
+	start, end, err := r.findBounds(ctx, tip, filter.Range)
+	if err != nil {
+		return Coverage{}, err
+	}
+	coverage := r.checkCoverage(ctx, tip, filter.Range)
+	err = r.newLinker(&filter).scanRecords(ctx, tip, start, end, newReadMode(&filter), func(records []logrecord.Record, _ *chunk) func() error {
+		records = filter.SelectRecords(records)
+		return func() error {
+			for _, record := range records {
+				if !yield(record) {
+					return errScanStopped
+				}
+			}
+			return nil
+		}
+	})
+	if errors.Is(err, errScanStopped) {
+		err = nil
+	}
+	return coverage, err
+}

@@ -1,0 +1,68 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+const (
+	// maxUncertifiedBytes bounds the memory, encoded and decoded, of consecutive frames without a
+	// QC in a segment from another machine. A Byzantine source therefore cannot fill the disk. Auditors
+	// and catch-up buffer 128 MiB, which holds two such runs that meet at the end of a segment.
+	maxUncertifiedBytes = 48 << 20
+	// decodedBlockSize approximates a decoded block without its entries.
+	decodedBlockSize = 256
+)
+
+// VerifyFetchedFrame recomputes the hashes of a parsed frame from another machine, and verifies its QC.
+func VerifyFetchedFrame(frame *Frame, verifyQC VerifyQCFunc) error {
+	if err := frame.VerifyChain(); err != nil || frame.Certified == nil {
+		return err
+	}
+	err := verifyQC(frame.Certified)
+	if err == nil || errors.Is(err, certificate.ErrUnknownMembership) {
+		return err
+	}
+	return fmt.Errorf("%w: QC at height %d: %w", ErrDamaged, frame.Certified.Header.Height, err)
+}
+
+// UncertifiedRun measures the frames since the last one with a QC.
+type UncertifiedRun struct{ byteCount int }
+
+// AddFrame extends or ends the run, and fails once it exceeds maxUncertifiedBytes.
+func (r *UncertifiedRun) AddFrame(frame *Frame, encodedSize int) error {
+	r.byteCount += encodedSize + frame.entryBytes + decodedBlockSize*len(frame.blocks)
+	if frame.HasTip() {
+		r.byteCount = 0
+	}
+	if r.byteCount > maxUncertifiedBytes {
+		return fmt.Errorf("%w: no QC in the %d bytes up to height %d", ErrDamaged, r.byteCount, frame.Last.Height)
+	}
+	return nil
+}
+
+// FrameSequence checks that frames form the start of a segment that every reader accepts.
+type FrameSequence struct {
+	Layout     Layout
+	NextHeight uint64
+	// Last has what Layout.CheckBoundaries needs of the previous frame.
+	Last        *Frame
+	uncertified UncertifiedRun
+}
+
+// AddNext also prepares frame for a MemoryIndex.
+func (s *FrameSequence) AddNext(frame *Frame, encodedSize int) error {
+	if frame.FirstHeight() != s.NextHeight {
+		return fmt.Errorf("%w: frame starts at height %d, expected %d", ErrDamaged, frame.FirstHeight(), s.NextHeight)
+	}
+	if err := errors.Join(s.uncertified.AddFrame(frame, encodedSize), s.Layout.CheckBoundaries(s.Last, frame), frame.BuildIndex()); err != nil {
+		return err
+	}
+	s.Last, s.NextHeight = &Frame{Last: frame.Last, entryBytes: frame.entryBytes}, frame.End().BlockCount
+	return nil
+}
+
+// VerifyQCFunc checks the signatures of a QC.
+type VerifyQCFunc func(*certificate.CertifiedHeader) error
