@@ -106,6 +106,7 @@ const (
 	// ChangeSetEnrollmentDelay sets to Value seconds the time until a key that the help desk enrolls counts for reviews.
 	ChangeSetEnrollmentDelay
 	// ChangeOverrideInherited lets the change set take Attribute from resources that would inherit it, or give them another value.
+	// This kind and all later ones need Rules6.
 	ChangeOverrideInherited
 	// ChangeIgnoreProblems lets members admit the change set although the policy and the registry would disagree.
 	ChangeIgnoreProblems
@@ -247,8 +248,8 @@ func (v RulesVersion) ParseProposal(data []byte) (ChangeSet, error) {
 // CheckChangeKinds fails if one of changes needs a later version than v.
 func (v RulesVersion) CheckChangeKinds(changes ChangeSet) error {
 	for i := range changes {
-		if v < Rules5 && changes[i].needsRules5() {
-			return fmt.Errorf("change %d (%s) needs rules version %d, and the council uses version %d", i+1, changes[i].Kind, Rules5, v)
+		if required := changes[i].getRequiredRules(); v < required {
+			return fmt.Errorf("change %d (%s) needs rules version %d, and the council uses version %d", i+1, changes[i].Kind, required, v)
 		}
 	}
 	return nil
@@ -346,9 +347,15 @@ func (c *Change) readKeys(input *cryptobyte.String) bool {
 	return codec.ReadList(input, &c.Keys, MaxKeyCount, (*PrincipalKey).Read)
 }
 
-// needsRules5 reports whether the releases before Rules5 could not parse c.
-func (c *Change) needsRules5() bool {
-	return c.Kind > ChangeSetLeaderOrder || slices.ContainsFunc(c.Keys, PrincipalKey.NeedsAssertion)
+// getRequiredRules returns Rules5 or Rules6 if the releases before that version could not parse c, and otherwise 0.
+func (c *Change) getRequiredRules() RulesVersion {
+	switch {
+	case c.Kind > ChangeSetEnrollmentDelay:
+		return Rules6
+	case c.Kind > ChangeSetLeaderOrder || slices.ContainsFunc(c.Keys, PrincipalKey.NeedsAssertion):
+		return Rules5
+	}
+	return 0
 }
 
 func writeName(name *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *name) }

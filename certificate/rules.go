@@ -13,9 +13,10 @@ const (
 	Rules3
 	Rules4
 	Rules5
+	Rules6
 
 	// LatestRules is the highest version that this program implements.
-	LatestRules = Rules5
+	LatestRules = Rules6
 )
 
 // UnknownRulesError means that a council uses, or is switching to, a version above LatestRules.

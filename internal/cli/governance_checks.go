@@ -33,7 +33,7 @@ func (c *changeChecks) addOverrideFlag(command *cobra.Command) {
 
 // appendWaivers appends the changes that make members overrule the same checks as the flags do.
 func (c *changeChecks) appendWaivers(changes certificate.ChangeSet, rules certificate.RulesVersion) certificate.ChangeSet {
-	if rules < certificate.Rules5 || !changes.MayDisableRestriction() {
+	if rules < certificate.Rules6 || !changes.MayDisableRestriction() {
 		return changes
 	}
 	for _, attribute := range slices.Compact(slices.Sorted(slices.Values(c.overriddenAttributes))) {
@@ -45,13 +45,13 @@ func (c *changeChecks) appendWaivers(changes certificate.ChangeSet, rules certif
 	return changes
 }
 
-// checkApproval is checkAgainstCouncil for a reviewer. From Rules5 the flag overrules a problem only if the proposal does too.
+// checkApproval is checkAgainstCouncil for a reviewer. From Rules6 the flag overrules a problem only if the proposal does too.
 func (c *changeChecks) checkApproval(s *session, changes certificate.ChangeSet) error {
 	if !changes.MayDisableRestriction() || !c.ignoresProblems || changes.HasKind(certificate.ChangeIgnoreProblems) {
 		return c.checkAgainstCouncil(s, changes)
 	}
 	_, rules, err := s.fetchCompiledPolicy()
-	if isReadDenied(err) || err == nil && rules < certificate.Rules5 {
+	if isReadDenied(err) || err == nil && rules < certificate.Rules6 {
 		return nil
 	}
 	if err := new(changeChecks).checkAgainstCouncil(s, changes); err != nil {

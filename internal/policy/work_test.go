@@ -107,6 +107,7 @@ func TestEstimatesAreFrozen(t *testing.T) {
 		certificate.Rules3: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
 		certificate.Rules4: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
 		certificate.Rules5: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
+		certificate.Rules6: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
 	} {
 		if found := hashEstimates(rules); found != expected {
 			t.Errorf("the digest of the estimates under rules version %d is %s, expected %s", rules, found, expected)

@@ -62,7 +62,7 @@ func startUpgradedScenario(t *testing.T, byzantineID int) (scenario, *certificat
 		readiness, _ := member.process.machine.Directory().FindDueReadiness(member.id)
 		s.submitInput(state.NewStatementInput(s.adversary.sign(member, readiness)), origin)
 	}
-	s.require(s.runUntil(3*time.Second, func() bool { return origin.process.machine.Directory().Rules() == certificate.Rules5 }), "rules version 5")
+	s.require(s.runUntil(3*time.Second, func() bool { return origin.process.machine.Directory().Rules() == certificate.LatestRules }), "the latest rules version")
 	s.runFor(time.Second)
 	return s, s.proveRequest(origin, approval.Request)
 }

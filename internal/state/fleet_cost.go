@@ -49,12 +49,12 @@ func (d *Directory) getFleetCharge(resources certificate.ResourceSet) int {
 	return min(cost, maxChangeSetCost)
 }
 
-// estimateFleetDecision bounds deciding input, which evaluates the policy on the resources of subject. From Rules5 a small fleet
+// estimateFleetDecision bounds deciding input, which evaluates the policy on the resources of subject. From Rules6 a small fleet
 // request pays only its estimate, which is about a quarter of the charge. Making that estimate takes no more than an action may.
 func (d *Directory) estimateFleetDecision(principal *Principal, input *Input, subject *certificate.Request) time.Duration {
 	charge := d.getFleetCharge(subject.Resources)
 	work := time.Duration(charge) * unitWork
-	if d.Rules() < certificate.Rules5 || !input.request.IsFleet() || charge > MaxActionCost {
+	if d.Rules() < certificate.Rules6 || !input.request.IsFleet() || charge > MaxActionCost {
 		return work
 	}
 	estimate := d.estimateFleetOnce(principal, input, subject)

@@ -119,7 +119,7 @@ func TestFleetConflictsWithALeaseBesideAClearedPrefix(t *testing.T) {
 	h.submit("ann", newFleet("x", "a", "a-b/2", "a/1"), permitted)
 }
 
-func TestSmallFleetCostsItsEstimateFromRules5(t *testing.T) {
+func TestSmallFleetCostsItsEstimateFromRules6(t *testing.T) {
 	h := newSelectionHarness(t, 1)
 	getCost := func(size int) int {
 		return h.leader.GetCost(h.sign(getUserName(0), newFleet("push", listUnits(size)...)))

@@ -12,12 +12,12 @@ import (
 // The approval of a request with a NotBefore is valid from its decision, as any other, and its validity includes the
 // wait. Only the start of its use window is therefore a rule of its own: every table and every reader has the right expiry.
 
-// delayTolerance is how far a correct clock can be ahead of a block. The signer chooses the ID, so a later one gains no more delay.
+// delayTolerance is how far a correct clock can be ahead of a block. The signer chooses the ID, so from Rules6 a later one gains no more delay.
 const delayTolerance = minTimeLag
 
 // hasFutureID reports whether the delay of request still depends on the block's time.
 func (d *Directory) hasFutureID(request *certificate.Request) bool {
-	return request.NotBefore != 0 && request.ID.Time() > d.time.Add(delayTolerance)
+	return d.Rules() >= certificate.Rules6 && request.NotBefore != 0 && request.ID.Time() > d.time.Add(delayTolerance)
 }
 
 // delayRequest makes policies see the start of the use window as the time, and also the roles that principal has then.
@@ -26,7 +26,11 @@ func (d *Directory) delayRequest(evaluated policy.Request, principal *Principal,
 	start := max(evaluated.Time, request.NotBefore)
 	evaluated.TimeLead = start.Sub(max(evaluated.Time.Add(-evaluated.TimeLead), request.NotBefore))
 	evaluated.Time, evaluated.TimeLag = start, max(0, evaluated.Time.Add(evaluated.TimeLag).Sub(start))
-	evaluated.Delay = max(request.NotBefore.Sub(min(request.ID.Time(), d.time.Add(delayTolerance))), time.Microsecond)
+	requestedAt := request.ID.Time()
+	if d.hasFutureID(request) {
+		requestedAt = d.time.Add(delayTolerance)
+	}
+	evaluated.Delay = max(request.NotBefore.Sub(requestedAt), time.Microsecond)
 	// The block that reaches a transition replaces the registry, so the result is the same in every state with this one.
 	if len(principal.Grants) > 0 && principal.transition <= request.NotBefore {
 		later := *principal

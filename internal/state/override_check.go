@@ -11,7 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// From Rules5 a change set is denied if it takes an inherited attribute from a resource, unless it names that attribute in a
+// From Rules6 a change set is denied if it takes an inherited attribute from a resource, unless it names that attribute in a
 // certificate.ChangeOverrideInherited. A change of an ancestor affects any number of descendants, so the rule ends at a limit
 // of work, and passes what it has not reached. ProposedChanges.Check has no limit, but a faulty member can skip it.
 

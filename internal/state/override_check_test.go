@@ -37,7 +37,7 @@ func TestChangeThatHidesAnAttributeNeedsItsWaiver(t *testing.T) {
 			h.submit("admin-0", newGovernanceRequest(change), certificate.ReasonInvalidChange)
 			h.submit("admin-0", newGovernanceRequest(change, newOverrideWaiver("serial"), certificate.Change{Kind: certificate.ChangeIgnoreProblems}), certificate.ReasonInvalidChange)
 			h.applyChanges(change, newOverrideWaiver("critical"))
-			newHarnessWithRules(t, certificate.Rules4, append(registered[1:4:4], newResourceChange("breaker", `{"critical": true}`))...).applyChanges(change)
+			newHarnessWithRules(t, certificate.Rules5, append(registered[1:4:4], newResourceChange("breaker", `{"critical": true}`))...).applyChanges(change)
 		})
 	}
 	h := newHarness(t, registered...)

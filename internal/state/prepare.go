@@ -43,7 +43,7 @@ func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResu
 	if err == nil && result.setsPolicy && d.Rules() >= certificate.Rules4 {
 		err = result.registry.policy.CheckInstallable()
 	}
-	if err == nil && d.Rules() >= certificate.Rules5 {
+	if err == nil && d.Rules() >= certificate.Rules6 {
 		err = checkOverrides(d.registry, result.registry, changes)
 	}
 	return result, err

@@ -101,7 +101,7 @@ func (d *Directory) getChangeSetCost(input *Input, rules certificate.RulesVersio
 	}
 	summary := input.summarizeChangesUnder(rules, encoded)
 	work := summary.work
-	if summary.changesResources && d.Rules() >= certificate.Rules5 {
+	if summary.changesResources && d.Rules() >= certificate.Rules6 {
 		work += maxOverrideCheckWork
 	}
 	return min(divideUp(work, changeUnitWork), maxChangeSetCost)

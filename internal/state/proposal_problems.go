@@ -47,11 +47,11 @@ func (d *Directory) MayProposeChanges(request *certificate.Request) bool {
 		return false
 	}
 	principal, denial := d.checkSigner(request.Principal, request.KeyID)
-	return d.Rules() >= certificate.Rules5 && denial == 0 && principal.HasRole(certificate.RoleAdministrator)
+	return d.Rules() >= certificate.Rules6 && denial == 0 && principal.HasRole(certificate.RoleAdministrator)
 }
 
 // FindProposedChanges returns the change set that request proposes or approves, if that may disable a restriction.
-// Before Rules5 it returns none, because no waiver could overrule the check.
+// Before Rules6 it returns none, because no waiver could overrule the check.
 func (d *Directory) FindProposedChanges(request *certificate.Request) (_ ProposedChanges, isFound bool) {
 	if !d.MayProposeChanges(request) {
 		return ProposedChanges{}, false

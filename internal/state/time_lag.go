@@ -15,7 +15,7 @@ import (
 // The log's time does not follow a step of all wall clocks, which is either a bad time source or a suspension of all
 // hosts. From Rules5 each member logs how far its wall clock is ahead in a certificate.KindTimeLag. The lag that f + 1
 // members reach gives a second candidate for the true time, and a request is approved only if both candidates allow it.
-// Nor can the log's time follow clocks that are set back. A member then logs a negative lag, and the lead of the log
+// Nor can the log's time follow clocks that are set back. From Rules6 a member then logs a negative lag, and the lead of the log
 // that f + 1 members reach gives an earlier candidate in the same way.
 
 const (
@@ -103,18 +103,26 @@ func (d *Directory) FindDueTimeLag(id certificate.MemberID, duration time.Durati
 	if duration.Abs() <= minTimeLag {
 		duration = 0
 	}
-	duration = min(max(duration, -maxTimeLag), maxTimeLag).Round(time.Second)
+	duration = min(max(duration, -d.getMaxTimeLead()), maxTimeLag).Round(time.Second)
 	statement, mayLog := d.newTimeLagStatement(id, int64(duration/time.Second))
 	lag, lead := d.computeTimeLag()
 	isOutdated := (d.findTimeLagReport(id).duration-duration).Abs() > timeLagTolerance || lag != d.timeLag.duration || lead != d.timeLead
 	return statement, mayLog && isOutdated
 }
 
+// getMaxTimeLead returns the highest lead that a member can log. Before Rules6 the lead therefore stays 0.
+func (d *Directory) getMaxTimeLead() time.Duration {
+	if d.Rules() < certificate.Rules6 {
+		return 0
+	}
+	return maxTimeLag
+}
+
 // newTimeLagStatement names the time of the member's previous statement, so that none can be logged twice.
 func (d *Directory) newTimeLagStatement(id certificate.MemberID, seconds int64) (_ certificate.Statement, mayLog bool) {
 	last := d.findTimeLagReport(id)
-	const maxSeconds = int64(maxTimeLag / time.Second)
-	mayLog = d.Rules() >= certificate.Rules5 && seconds >= -maxSeconds && seconds <= maxSeconds && d.time.Sub(last.loggedAt) >= minTimeLagGap
+	isInRange := seconds >= -int64(d.getMaxTimeLead()/time.Second) && seconds <= int64(maxTimeLag/time.Second)
+	mayLog = d.Rules() >= certificate.Rules5 && isInRange && d.time.Sub(last.loggedAt) >= minTimeLagGap
 	return certificate.Statement{Kind: certificate.KindTimeLag, View: uint64(last.loggedAt), Height: uint64(seconds), Hash: d.Membership().Hash()}, mayLog
 }
 
