@@ -46,6 +46,7 @@ func (p *Pool) enqueue(held *item) {
 		index--
 	}
 	*backlog = slices.Insert(*backlog, index, held)
+	held.isQueued = true
 }
 
 func (p *Pool) leaveBatch(held *item) {
@@ -256,7 +257,7 @@ func (f *batchFiller) fill(queue *roundrobin.Queue[*principal, []*item]) {
 			f.add(next)
 			queue.EndTurn(author)
 		}
-		skippedCount = 0
+		skippedCount, next.isQueued = 0, false
 		(*backlog)[0], *backlog = nil, (*backlog)[1:]
 		if len(*backlog) == 0 {
 			queue.Remove(author)

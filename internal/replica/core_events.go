@@ -31,6 +31,11 @@ func (r *Replica) handleCoreEvents() {
 
 func (r *Replica) observeQC(qc *certificate.QC) {
 	r.router.RelayQC(r.now, qc)
+	if r.core.IsOtherVote(&qc.Statement) { // a member with a relay sees no single vote
+		for _, signer := range qc.Signers {
+			r.orderer.ShowCut(signer, qc.Height)
+		}
+	}
 	if arrivedAt, found := r.core.FindArrival(qc.Hash); found && qc.Kind == certificate.KindPrepare {
 		r.host.ObserveLatency(StagePrepare, r.now-arrivedAt)
 	}
