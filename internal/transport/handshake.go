@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	peerProtocol   = "bulwark-peer/4"
+	peerProtocol   = "bulwark-peer/5"
 	streamProtocol = "bulwark-stream/1"
 
 	// dialTimeout is short, so that a lost SYN does not delay the recovery from a partition.

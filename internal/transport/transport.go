@@ -10,7 +10,7 @@
 // Delivery is at most once. Between Connected and Disconnected, frames of one
 // class arrive in order, and frames of class Consensus arrive without gaps.
 //
-// After the TLS handshake (ALPN "bulwark-peer/4") the member with the higher ID
+// After the TLS handshake (ALPN "bulwark-peer/5") the member with the higher ID
 // sends a 16-byte hello: a random process identifier and 8 zero bytes. The other
 // answers with its own identifier and the sequence number of its choice, or
 // closes the connection. Frames follow:

@@ -42,6 +42,8 @@ func writeCouncil(source release, released commandLine, basePort int) (council *
 		writeRules3Decisions(released)
 	case 4:
 		writeRules4Decisions(released)
+	case 5:
+		writeRules5Decisions(released)
 	}
 
 	memberDirectory := provision.GetMemberPath(released.directory, 1)

@@ -14,16 +14,22 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// startLastRelease starts a new council of the last release.
-func startLastRelease(t *testing.T) (council *counciltest.Council, released, current commandLine) {
+// startRelease starts a new council of source.
+func startRelease(t *testing.T, source release) (council *counciltest.Council, released, current commandLine) {
 	directory := filepath.Join(t.TempDir(), "council")
-	released, current = commandLine{t, buildRelease(t, 4), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
+	released, current = commandLine{t, buildRelease(t, source), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
 	released.runOffline(exitSuccess, "init", "--dir", directory, "--members", strconv.Itoa(memberCount), "--base-port", strconv.Itoa(require.Value(provision.FindFreeBasePort(memberCount))))
 	return counciltest.Open(t, directory, released.executable), released, current
 }
 
 func TestCurrentCommandsRotateTheKeysOfReleasedMembers(t *testing.T) {
-	_, released, current := startLastRelease(t)
+	for _, source := range []release{4, 5} {
+		t.Run(source.String(), func(t *testing.T) { checkRotationOfReleasedMembers(t, source) })
+	}
+}
+
+func checkRotationOfReleasedMembers(t *testing.T, source release) {
+	_, released, current := startRelease(t, source)
 	rotation, replacement := []string{"put-members"}, []string{"governance", "put-members"}
 	for _, member := range require.Value(certificate.LoadCouncil(provision.GetCouncilPath(current.directory))).Membership().Members()[:2] {
 		memberDirectory, newDirectory := provision.GetMemberPath(released.directory, member.ID), t.TempDir()
@@ -38,10 +44,10 @@ func TestCurrentCommandsRotateTheKeysOfReleasedMembers(t *testing.T) {
 }
 
 func TestSetRulesWaitsForTheReadinessOfUpgradedMembers(t *testing.T) {
-	outgoing, _, current := startLastRelease(t)
+	outgoing, _, current := startRelease(t, 5)
 	outgoing.Stop(outgoing.ListRunning()...)
 	upgraded := localcouncil.New(localcouncil.Options{Directory: current.directory, Command: localcouncil.NewMemberCommand(current.executable)})
 	defer upgraded.Close()
 	require.NoError(t, upgraded.StartMembers(0, 1, 2))
-	current.approveGovernance(current.proposeChange("set-rules", "5"), exitSuccess)
+	current.approveGovernance(current.proposeChange("set-rules", "6"), exitSuccess)
 }

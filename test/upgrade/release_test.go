@@ -61,7 +61,7 @@ func (r release) String() string { return fmt.Sprintf("release-%d", r) }
 // runForEachRelease runs test in parallel subtests.
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
 	t.Parallel()
-	for _, source := range []release{1, 2, 3, 4} {
+	for _, source := range []release{1, 2, 3, 4, 5} {
 		t.Run(source.String(), func(t *testing.T) {
 			t.Parallel()
 			test(t, source)

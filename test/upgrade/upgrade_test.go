@@ -122,6 +122,9 @@ func checkReleasedCouncil(t *testing.T, source release) {
 	if source == 3 {
 		checkRules4Decisions(released)
 	}
+	if source == 5 {
+		checkRules6Decisions(released)
+	}
 	current.approveGovernance(pending.Creation, exitSuccess)
 	current.requireReason(current.approveGovernance(pending.Overwrite, exitDenied), certificate.ReasonStaleProposal)
 
