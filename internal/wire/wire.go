@@ -15,7 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-const version = 5
+const version = 6
 
 // Limits on the contents of one message.
 const (

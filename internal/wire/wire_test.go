@@ -68,7 +68,7 @@ func makeSamples() []Message {
 }
 
 func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
-	const path = "testdata/messages-v5.txt"
+	const path = "testdata/messages-v6.txt"
 	var listing strings.Builder
 	for _, message := range makeSamples() {
 		if decoded, err := Decode(Encode(message)); err != nil || !reflect.DeepEqual(decoded, message) {
