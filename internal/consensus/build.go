@@ -85,6 +85,9 @@ func (c *Core) AddBlock(head Head, cutTime certificate.Timestamp, arrival Arriva
 	c.evidence.ExpectVotes(&certificate.Statement{Epoch: c.epoch.number, View: c.view.number, Height: block.Height, Hash: node.hash})
 }
 
+// AddExecutedCost counts work for a block that its layer's cost omits, so that FindHead also ends a turn of costly empty blocks.
+func (c *Core) AddExecutedCost(cost int) { c.executedCost += cost }
+
 // isTimely judges a block's time by the arrival of its cut, which fixed the inputs, so a slow disk or a long
 // check costs only time. A log that has run ahead of this member's clock may advance by one tick a block,
 // so it cannot halt the council.

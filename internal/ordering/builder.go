@@ -58,9 +58,12 @@ func (c *heldCut) isParsed() bool {
 	})
 }
 
-// startParsing reports false if the member lacks a batch. The job also verifies the new inputs that the block will
+// startParsing reports false if the cut is invalid, or the member lacks a batch. The job also verifies the new inputs that the block will
 // probably take. After a full block older ones come first, so only those that a selection reaches are verified.
 func (o *Orderer) startParsing(held *heldCut) bool {
+	if o.hasUnknownOrigin(held.message) {
+		return false
+	}
 	var manifests []*heldManifest
 	for _, entry := range held.message.Entries {
 		if entry.IsEmpty() {
@@ -93,7 +96,7 @@ func (o *Orderer) startParsing(held *heldCut) bool {
 	return true
 }
 
-// finishParsing penalizes the origin of a forgery. Only the leader knows who has sent an inline one.
+// finishParsing penalizes the origin of a forgery.
 func (o *Orderer) finishParsing(job *Job) {
 	for _, group := range job.groups {
 		if group.batch != nil {
@@ -102,13 +105,36 @@ func (o *Orderer) finishParsing(job *Job) {
 			job.cut.parsed.inline = append(job.cut.parsed.inline, state.Source{group.candidates})
 		}
 		isForged := group.candidates.IsMalformed || group.isEager && slices.Contains(job.work.ForgedGroups, group.workIndex)
-		isAttributed := o.isLeader() || group.batch != nil && job.cut.isAccepted
-		if isForged && isAttributed && group.origin != o.config.Self {
-			o.host.Penalize(group.origin, "forged input")
-			o.closeInlinePath(group.origin)
+		if isForged {
+			o.penalizeForger(group.origin, group.batch == nil)
 		}
 	}
 	job.cut.parsed.isFinished = true
+}
+
+// penalizeForger acts on a forgery among the inputs of origin. Only the leader knows who has sent an inline one.
+func (o *Orderer) penalizeForger(origin certificate.MemberID, isInline bool) {
+	if origin != o.config.Self && (!isInline || o.isLeader()) {
+		o.host.Penalize(origin, "forged input")
+		o.closeInlinePath(origin)
+	}
+}
+
+// penalizeDroppedSources finds the forgers whose inputs no job has verified ahead. Every block that names their batches drops
+// them again, so each is penalized once.
+func (o *Orderer) penalizeDroppedSources(held *heldCut, selection *state.Selection) {
+	inline := held.message.Inline
+	for _, source := range selection.ForgedSources {
+		var origin certificate.MemberID
+		if source < len(inline) {
+			origin = inline[source].Origin
+		} else {
+			origin = held.parsed.manifests[source-len(inline)].entry.Origin
+		}
+		if !o.view.laneByID[origin].hasForged {
+			o.penalizeForger(origin, source < len(inline))
+		}
+	}
 }
 
 func (c *heldCut) makeDraft(head consensus.Head) *state.Draft {
@@ -134,6 +160,7 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 		o.startVerification(selection.Required)
 		return false
 	}
+	o.penalizeDroppedSources(held, selection)
 	o.startVerification(selection.Next) // it runs while this block is executed
 	built, err := o.config.Machine.BuildSelection(selection)
 	if _, isUnknown := errors.AsType[*certificate.UnknownRulesError](err); isUnknown {
@@ -146,6 +173,7 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 		return false
 	}
 	o.core.AddBlock(head, held.message.Time, held.arrival, built.Layer, built.Entries)
+	o.core.AddExecutedCost(built.UnloggedCost)
 	o.config.Pool.MarkBuilt(built.Layer.Ordered(), held.message.Height)
 	if built.HasBacklog {
 		o.busyUntil = o.now + busyDuration

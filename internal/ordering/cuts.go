@@ -126,9 +126,15 @@ func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
 	if from != o.config.Self {
 		o.spreadCut(from, cuts.held[cut.Height])
 	}
-	if slices.ContainsFunc(cut.Entries, func(entry wire.Entry) bool { return o.view.laneByID[entry.Origin] == nil }) {
+	if o.hasUnknownOrigin(cut) {
 		o.reportFault("leader named an origin that is no member", cut)
 	}
+}
+
+// hasUnknownOrigin reports an entry or an inline group of a non-member. Each may cost a block the verification of a forgery.
+func (o *Orderer) hasUnknownOrigin(cut *wire.Cut) bool {
+	return slices.ContainsFunc(cut.Entries, func(entry wire.Entry) bool { return o.view.laneByID[entry.Origin] == nil }) ||
+		slices.ContainsFunc(cut.Inline, func(group wire.InlineGroup) bool { return o.view.laneByID[group.Origin] == nil })
 }
 
 // reportFault shows every member the cuts, because a leader may have given the others valid ones.

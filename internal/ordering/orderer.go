@@ -47,6 +47,7 @@ type Core interface {
 
 	FindHead() (consensus.Head, bool)
 	AddBlock(head consensus.Head, cutTime certificate.Timestamp, arrival consensus.Arrival, layer *state.Layer, entries [][]byte)
+	AddExecutedCost(cost int)
 }
 
 // Host carries out an Orderer's effects. Its methods must not block or call the Orderer.

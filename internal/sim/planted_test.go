@@ -66,7 +66,7 @@ var plantedBugs = []plantedBug{
 	}, []ViolationKind{ViolationVoteAfterLoss}},
 	{"no deduplication", []edit{
 		{"internal/state/execute.go", "e.findOrdered(input.key, input.request.ID.Time()); ok {", "e.findOrdered(input.key, input.request.ID.Time()); ok && false {"},
-		{"internal/state/selection.go", "input.key, idTime); isOrdered {", "input.key, idTime); isOrdered && false {"},
+		{"internal/state/selection_skip.go", "input.key, idTime); isOrdered {", "input.key, idTime); isOrdered && false {"},
 	}, []ViolationKind{ViolationDuplicateRequest, ViolationInvalidVote}},
 	{"new view that ignores a lock", []edit{
 		{"internal/consensus/newview.go", "if !isLockCovered(viewChange, lock) {", "if false {"},
@@ -93,7 +93,7 @@ var plantedBugs = []plantedBug{
 		{"internal/state/selection_build.go", " && b.checkDenialIsSafe(input) == nil", ""},
 	}, nil},
 	{"block that depends on the builder's commits", []edit{
-		{"internal/state/selection.go", "return false, true, index < s.committed.logSize", "return index >= s.committed.logSize, true, index < s.committed.logSize"},
+		{"internal/state/selection_skip.go", "return candidateOrdered, index < s.committed.logSize", "if index >= s.committed.logSize {\nreturn candidateOrderable, false\n}\nreturn candidateOrdered, true"},
 	}, []ViolationKind{ViolationDivergence}},
 	{"no retransmission", []edit{
 		{"internal/replica/heartbeat.go", "r.repairPeers()", ""},

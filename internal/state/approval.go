@@ -152,14 +152,17 @@ func (d *Directory) verifyApprovalCertificate(input *Input) error {
 	if cited.isCertified.Load() {
 		return nil
 	}
-	err := verifiedHeaders.Verify(&cited.certificate.CertifiedHeader, d.councilID, membership)
-	// The transitions are ignored, and must be well formed.
-	if err == nil && !input.request.HasCitation() {
-		_, err = certificate.ParseCertificate(input.request.Certificate)
-	}
-	if err == nil && input.proof != nil {
-		_, err = certificate.ParseCertificate(input.proof)
-	}
+	err := input.verifyUnlessForged(signedBy, func() error {
+		err := verifiedHeaders.Verify(&cited.certificate.CertifiedHeader, d.councilID, membership)
+		// The transitions are ignored, and must be well formed.
+		if err == nil && !input.request.HasCitation() {
+			_, err = certificate.ParseCertificate(input.request.Certificate)
+		}
+		if err == nil && input.proof != nil {
+			_, err = certificate.ParseCertificate(input.proof)
+		}
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadCertificate, err)
 	}

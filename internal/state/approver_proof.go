@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -141,7 +140,11 @@ func (d *Directory) authenticateApproverProof(input *Input) error {
 		}
 		proved.Entry = certificate.AppendRequestEntry(nil, proof.entry.Kind, proof.entry.Time, fleet.value.input.encoded, &proof.entry.Decision)
 	}
-	if err := cmp.Or(proved.VerifyInclusion(), proved.Verify(d.councilID, d.Membership())); err != nil {
+	err := proved.VerifyInclusion() // a fleet's entry comes from the state, so only the QC's result is cached
+	if err == nil {
+		err = input.verifyUnlessForged(proved.Header.MembershipHash, func() error { return proved.Verify(d.councilID, d.Membership()) })
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadCertificate, err)
 	}
 	return nil

@@ -32,6 +32,7 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 			errs[i] = d.authenticateAttachment(inputs[i])
 		} else {
 			errs[i] = newSignatureError(&inputs[i].request)
+			inputs[i].forgery.Store(&forgeryRecord{checks[j].Key, errs[i]})
 		}
 	}
 	return errs
@@ -126,10 +127,10 @@ func (d *Directory) authenticateInput(input *Input) error {
 		return d.authenticateApproverProof(input)
 	}
 	if input.rejoin != nil {
-		return d.authenticateStatement(input.rejoin, certificate.KindRejoin)
+		return d.authenticateStatement(input, input.rejoin, certificate.KindRejoin)
 	}
 	if input.statement != nil {
-		return d.authenticateStatement(input.statement, input.statement.Kind)
+		return d.authenticateStatement(input, input.statement, input.statement.Kind)
 	}
 	if input.Request() != nil {
 		_, key, err := d.findSigner(&input.request)
@@ -153,19 +154,23 @@ func (d *Directory) verifyRequestSignature(key certificate.PrincipalKey, input *
 		return nil
 	}
 	if ed25519Key, ok := key.Ed25519(); ok && request.Assertion == nil {
-		check := certificate.SignatureCheck{Key: ed25519Key, Message: certificate.RequestSigningBytes(d.councilID, input.encoded), Signature: request.Signature}
-		if d.verify([]certificate.SignatureCheck{check})[0] {
-			return nil
+		return input.verifyUnlessForged(ed25519Key, func() error {
+			check := certificate.SignatureCheck{Key: ed25519Key, Message: certificate.RequestSigningBytes(d.councilID, input.encoded), Signature: request.Signature}
+			if d.verify([]certificate.SignatureCheck{check})[0] {
+				return nil
+			}
+			return newSignatureError(request)
+		})
+	}
+	return input.verifyUnlessForged(key, func() error {
+		switch err := key.VerifyWithAssertion(request.SigningBytes(d.councilID), request.Signature, request.Assertion); {
+		case errors.Is(err, certificate.ErrInvalidSignature):
+			return newSignatureError(request)
+		case err != nil:
+			return fmt.Errorf("%w: request %s of %s: %w", ErrBadSignature, request.ID, request.Principal, err)
 		}
-		return newSignatureError(request)
-	}
-	switch err := key.VerifyWithAssertion(request.SigningBytes(d.councilID), request.Signature, request.Assertion); {
-	case errors.Is(err, certificate.ErrInvalidSignature):
-		return newSignatureError(request)
-	case err != nil:
-		return fmt.Errorf("%w: request %s of %s: %w", ErrBadSignature, request.ID, request.Principal, err)
-	}
-	return nil
+		return nil
+	})
 }
 
 func newSignatureError(request *certificate.Request) error {
@@ -184,7 +189,7 @@ func (d *Directory) authenticateAttachment(input *Input) error {
 			return fmt.Errorf("%w: the evidence is against the retired key %s of member %d", ErrObsolete, evidence.Key, evidence.Member())
 		}
 		if !input.isAuthentic.Load() {
-			if err := evidence.VerifyConflict(d.councilID); err != nil {
+			if err := input.verifyUnlessForged(evidence, func() error { return evidence.VerifyConflict(d.councilID) }); err != nil {
 				return fmt.Errorf("%w: %w", ErrBadEvidence, err)
 			}
 		}

@@ -43,6 +43,7 @@ type Input struct {
 	// isAuthentic records that a request's own signature, and those in evidence,
 	// verified against committed state (invariant 4), or that a QC certifies its block.
 	isAuthentic atomic.Bool
+	forgery     atomic.Pointer[forgeryRecord]
 	cost        atomic.Pointer[costRecord]
 	evaluation  atomic.Pointer[evaluationRecord]
 	fleet       atomic.Pointer[fleetRecord]

@@ -128,16 +128,18 @@ func (r memberState) withRejoin(rejoin *certificate.SignedStatement, now certifi
 	return &r
 }
 
-// authenticateStatement verifies a rejoin or another statement of a current member.
-func (d *Directory) authenticateStatement(statement *certificate.SignedStatement, kind certificate.StatementKind) error {
+// authenticateStatement verifies the rejoin or the other statement of a current member that input holds.
+func (d *Directory) authenticateStatement(input *Input, statement *certificate.SignedStatement, kind certificate.StatementKind) error {
 	member, ok := d.members.membership.Find(statement.Signer)
 	if !ok {
 		return fmt.Errorf("%w: %s of member %d, which is not in the membership", ErrObsolete, kind, statement.Signer)
 	}
-	if statement.Kind != kind || !d.verify([]certificate.SignatureCheck{statement.SignatureCheck(d.councilID, member.SigningKey)})[0] {
-		return fmt.Errorf("%w on the %s of member %d", ErrBadSignature, kind, statement.Signer)
-	}
-	return nil
+	return input.verifyUnlessForged(member.SigningKey, func() error {
+		if statement.Kind != kind || !d.verify([]certificate.SignatureCheck{statement.SignatureCheck(d.councilID, member.SigningKey)})[0] {
+			return fmt.Errorf("%w on the %s of member %d", ErrBadSignature, kind, statement.Signer)
+		}
+		return nil
+	})
 }
 
 // checkMemberInput checks that a member's message still applies at now. It

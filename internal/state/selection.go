@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"container/heap"
-	"errors"
 	"math"
 	"slices"
 
@@ -24,6 +23,11 @@ const (
 	// The sources of a block share sharedRunCount runs equally, and each has at least minSourceRunCount.
 	sharedRunCount    = 3 * MaxBlockCost
 	minSourceRunCount = MaxBlockCost / 4
+	// A block skips at most maxSkipCount of a source's requests that stay unorderable, and as many of its members' inputs. After that,
+	// such an input ends its run. An honest origin stops listing those after one commit, and another could have every block check thousands.
+	maxSkipCount = MaxBlockCost / 4
+	// checksPerUnit is the number of a Select's steps that take at most UnitDuration.
+	checksPerUnit = 100
 )
 
 // MinPrincipalRate is the units a second that a principal gets beside floods, even if Byzantine
@@ -62,6 +66,8 @@ type Selection struct {
 	Required, Next Verification
 	// These report an input that the Draft keeps out.
 	HasDeferredRejoin, HasDeferredRedemption bool
+	// ForgedSources has the index of each source that is dropped for an invalid signature.
+	ForgedSources []int
 
 	draft  *Draft
 	parent *Layer
@@ -72,6 +78,7 @@ type Selection struct {
 	// isTruncated reports candidates beyond the limits.
 	isTruncated, isFull bool
 	timedCharge         int
+	work                SelectionWork
 }
 
 // IsFull reports that the candidates fill the block. What floods get only for the time since the parent does not count.
@@ -160,6 +167,10 @@ func (h queueHeap) Less(i, j int) bool {
 	return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.source, b.source)) < 0
 }
 
+// skipCount counts what a Select has skipped of one source, other than ordered, expired and deferred inputs. Members differ in how
+// many ordered and expired ones they still hold, so only the others can limit a selection.
+type skipCount struct{ requestCount, memberInputCount int }
+
 // selector is the state of one call of Select.
 type selector struct {
 	*Selection
@@ -167,6 +178,7 @@ type selector struct {
 	committed, base *Directory
 	// These are indexed by source. isLimited reports runs that openCursors has left out.
 	isDropped, isLimited []bool
+	skipCounts           []skipCount
 	isSelected           map[certificate.RequestKey]bool
 	// baseTotal and excessTotal are the parts of the principals' charges up to baseCharge and above it.
 	baseTotal, excessTotal int
@@ -174,7 +186,6 @@ type selector struct {
 	hasUnordered bool
 	// groupIndexes maps a source to its group in Required or Next.
 	groupIndexes map[int]int
-	work         SelectionWork
 }
 
 // Select chooses the inputs of draft's block on top of parent, or of the committed state if parent is nil.
@@ -183,7 +194,7 @@ type selector struct {
 func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
 	s := &selector{
 		Selection: &Selection{draft: draft, parent: parent}, machine: m, committed: m.Directory(), base: m.Directory(),
-		isDropped: make([]bool, len(draft.Sources)), isLimited: make([]bool, len(draft.Sources)),
+		isDropped: make([]bool, len(draft.Sources)), isLimited: make([]bool, len(draft.Sources)), skipCounts: make([]skipCount, len(draft.Sources)),
 		isSelected: map[certificate.RequestKey]bool{}, groupIndexes: map[int]int{},
 	}
 	if parent != nil {
@@ -242,8 +253,8 @@ func (s *selector) collectQueues() queueHeap {
 	return queues
 }
 
-// openCursors returns the first runs of a source that have a candidate. Their number is limited, since a source that stays
-// in the cuts could otherwise make every block look at thousands of names that it has invented. Runs with priority have a limit of their own.
+// openCursors returns the first runs of a source that have a candidate. The number of runs with a candidate or a counted skip is limited, since a source
+// that stays in the cuts could otherwise make every block look at thousands of names that it has invented. Runs with priority have a limit of their own.
 func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 	limit := max(minSourceRunCount, sharedRunCount/len(s.draft.Sources))
 	var ordinaryCount, priorityCount int
@@ -264,8 +275,14 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 			}
 			if *count == limit {
 				s.isLimited[sourceIndex], s.hasUnordered = true, true
-			} else if s.findCandidate(&position) {
+				continue
+			}
+			previousSkips := s.skipCounts[sourceIndex]
+			hasCandidate := s.findCandidate(&position)
+			if hasCandidate {
 				cursors = append(cursors, position)
+			}
+			if hasCandidate || s.skipCounts[sourceIndex] != previousSkips {
 				*count++
 			}
 		}
@@ -273,6 +290,8 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 			candidates.orderedUpTo = s.parent
 		}
 	}
+	// Without a candidate the next block would get no further, so the other runs are no backlog.
+	s.isLimited[sourceIndex] = s.isLimited[sourceIndex] && len(cursors) > 0
 	return cursors
 }
 
@@ -347,7 +366,7 @@ func (s *selector) chargeHead(queue *principalQueue) {
 
 func (s *selector) addToBlock(queue *principalQueue) bool {
 	input := queue.head
-	if !s.requestVerification(&s.Required, queue) && s.isDroppingSource(input) {
+	if !s.requestVerification(&s.Required, queue) && s.isDroppingSource(input, queue.cursors[0].source) {
 		s.isDropped[queue.cursors[0].source] = true
 		return false
 	}
@@ -362,8 +381,11 @@ func (s *selector) addToBlock(queue *principalQueue) bool {
 }
 
 // isDroppingSource reports an input that no honest origin lists. An approval can become stale in a batch, but checkCandidate skips that input.
-func (s *selector) isDroppingSource(input *Input) bool {
+func (s *selector) isDroppingSource(input *Input, source int) bool {
 	err := s.base.authenticateInput(input)
+	if isInvalidSignature(err) {
+		s.ForgedSources = append(s.ForgedSources, source)
+	}
 	return err != nil
 }
 
@@ -406,66 +428,4 @@ func (s *selector) findHead(queue *principalQueue) bool {
 		return true
 	}
 	return false
-}
-
-// skipUnorderable moves position past the inputs that cost their principal no turn, since anyone can replay them. It reports whether it did.
-func (s *selector) skipUnorderable(position *cursor) bool {
-	start, startLength := position.offset, len(position.run.inputs)
-	for position.offset < len(position.run.inputs) {
-		isOrderable, isOrdered, isObsolete := s.checkCandidate(position.run.inputs[position.offset])
-		s.hasUnordered = s.hasUnordered || !isOrdered
-		if isOrderable {
-			break
-		}
-		if isObsolete && position.offset == 0 {
-			position.run.inputs = position.run.inputs[1:]
-		} else {
-			position.offset++
-		}
-	}
-	if position.offset != start || len(position.run.inputs) != startLength {
-		return true
-	}
-	request := position.run.inputs[position.offset].Request()
-	if position.isKeyChecked || request == nil {
-		return false
-	}
-	position.isKeyChecked = true
-	if errors.Is(s.base.CheckSigningKey(request), ErrInactiveKey) {
-		position.offset = len(position.run.inputs)
-		return true
-	}
-	return false
-}
-
-// checkCandidate makes the checks that need no signature. isObsolete holds on every descendant of the committed state.
-func (s *selector) checkCandidate(input *Input) (isOrderable, isOrdered, isObsolete bool) {
-	s.work.CheckCount++
-	now, request := s.draft.Block.Time, input.Request()
-	if request == nil {
-		if s.base.checkMemberInput(input, now) != nil || s.base.isStale(input) {
-			return false, false, false
-		}
-		isDeferred := input.IsRejoin() && s.draft.DefersRejoins
-		s.HasDeferredRejoin = s.HasDeferredRejoin || isDeferred
-		return !isDeferred, false, false
-	}
-	idTime := request.ID.Time()
-	if idTime < now.Add(-certificate.RequestWindow) || idTime > now.Add(certificate.RequestWindow) {
-		return false, false, idTime < s.committed.time.Add(-certificate.RequestWindow)
-	}
-	if index, isOrdered := s.machine.findOrdered(s.parent, s.committed, input.key, idTime); isOrdered {
-		return false, true, index < s.committed.logSize
-	}
-	// No signature covers a proof, so any member can make a stale copy, which must not take the turn of the genuine one.
-	if s.base.isStale(input) {
-		return false, false, false
-	}
-	// A refused request stays new, so an origin could list it for every block until it expires.
-	if s.base.checkActivations(input) != nil || s.base.checkApprovalIsProven(input) != nil {
-		return false, false, false
-	}
-	isDeferred := request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions
-	s.HasDeferredRedemption = s.HasDeferredRedemption || isDeferred
-	return !isDeferred, false, false
 }

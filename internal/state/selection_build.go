@@ -19,6 +19,8 @@ type BuiltBlock struct {
 	Entries [][]byte
 	// HasBacklog reports candidates that a later block can order, and IsFull that this one reached MaxBlockCost or MaxBlockSize.
 	HasBacklog, IsFull bool
+	// UnloggedCost is the work that Layer.Cost omits: that of the selection, and of the inputs that the state has refused.
+	UnloggedCost int
 }
 
 // selectionBuilder is the state of one call of BuildSelection.
@@ -27,7 +29,9 @@ type selectionBuilder struct {
 	// executed has the inputs that have had their turn.
 	executed               []*Input
 	baseTotal, excessTotal int
-	isBlockFull            bool
+	// droppedCharge is that of the inputs that were too costly to order.
+	droppedCharge int
+	isBlockFull   bool
 }
 
 // BuildSelection executes the block of a selection whose Required is empty. An error means that the draft is invalid, or that the
@@ -58,7 +62,10 @@ func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
 	m.reportExecution(b.executed)
 	e.addRecheckedDecisions()
 	layer, isFull := e.finishBlock(), b.isBlockFull || b.baseTotal+b.excessTotal >= MaxBlockCost
-	return &BuiltBlock{Layer: layer, Entries: e.entries, HasBacklog: hasBacklog || selection.isTruncated, IsFull: isFull}, e.unknownRulesErr
+	return &BuiltBlock{
+		Layer: layer, Entries: e.entries, HasBacklog: hasBacklog || selection.isTruncated, IsFull: isFull,
+		UnloggedCost: max(b.baseTotal+b.excessTotal+b.droppedCharge-layer.Cost(), 0) + (selection.work.RunCount+selection.work.CheckCount)/checksPerUnit,
+	}, e.unknownRulesErr
 }
 
 // meterNext sets the charge of the queue's next input, and reports false if it has none. An input that is too costly to order is dropped.
@@ -72,6 +79,7 @@ func (b *selectionBuilder) meterNext(queue *principalQueue) bool {
 		}
 		queue.nextIndex++
 		queue.orderedCharge += baseCharge // the estimate was work too
+		b.droppedCharge += baseCharge
 		if queue.orderedCharge > MaxActionCost {
 			queue.selected = queue.selected[:queue.nextIndex]
 		}
