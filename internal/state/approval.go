@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"sync/atomic"
 
@@ -90,7 +91,19 @@ func (i *Input) WithProof(proof []byte) (*Input, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
 	}
-	return &Input{encoded: i.encoded, key: i.key, request: i.request, approval: proved, proof: proof}, nil
+	return &Input{encoded: i.encoded, key: i.key, request: i.request, approval: proved, proof: proof, withoutProof: cmp.Or(i.withoutProof, i)}, nil
+}
+
+// hasPaddedProof reports a proof with transitions. Nothing reads those, so no honest member attaches any.
+func (i *Input) hasPaddedProof() bool { return i.proof != nil && i.approval.transitionCount > 0 }
+
+// dropUnneededProof returns the use of a recent approval without its proof, and any other input unchanged. No signature covers
+// a proof, so any member can attach one, for which the principal would be charged.
+func (d *Directory) dropUnneededProof(input *Input) *Input {
+	if input.withoutProof != nil && d.isRecentApproval(input.withoutProof) {
+		return input.withoutProof
+	}
+	return input
 }
 
 // isRecentApproval reports whether the state vouches for the approval in input. It does not for an input with a proof

@@ -19,7 +19,7 @@ const (
 // Candidates is the parsed inputs of one batch, or those that one member has in a cut. After
 // ParseCandidates it belongs to the goroutine that calls Machine.Select.
 type Candidates struct {
-	// IsMalformed reports an input that does not parse, which no honest member sends. The others are then dropped too.
+	// IsMalformed reports an input that does not parse or has a padded proof, which no honest member sends. The others are then dropped too.
 	IsMalformed bool
 	// runs lose the inputs at their start that no descendant of the committed state can order.
 	runs []run
@@ -58,7 +58,7 @@ func ParseCandidates(encodedInputs [][]byte) (*Candidates, []*Input) {
 	inputs := make([]*Input, len(encodedInputs))
 	for i, encoded := range encodedInputs {
 		input, err := ParseInput(encoded)
-		if err != nil {
+		if err != nil || input.hasPaddedProof() {
 			return &Candidates{IsMalformed: true}, nil
 		}
 		inputs[i] = input

@@ -39,6 +39,8 @@ type Input struct {
 	approverProof *approverProof               // from a member
 	// proof is the encoded certificate that replaces the request's own in approval, or nil.
 	proof []byte
+	// withoutProof is the input to which WithProof has attached proof, or nil.
+	withoutProof *Input
 
 	// isAuthentic records that a request's own signature, and those in evidence,
 	// verified against committed state (invariant 4), or that a QC certifies its block.

@@ -420,7 +420,7 @@ func (s *selector) findHead(queue *principalQueue) bool {
 			queue.cursors.restore()
 			continue
 		}
-		queue.head = position.getInput()
+		queue.head = s.base.dropUnneededProof(position.getInput())
 		queue.isReserved = queue.head.Request() == nil || s.base.isReserved(queue.head)
 		if queue.charge > 0 {
 			queue.rank = queue.charge + queue.head.GetMinCost()

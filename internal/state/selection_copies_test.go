@@ -1,7 +1,9 @@
 package state
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -62,4 +64,27 @@ func TestRequestsFromBeforeAnActivationUseNoTurnOfTheirPrincipal(t *testing.T) {
 	request := h.signWith(deriveSigner("bob-2"), "bob", openGate)
 	_, keys := h.commitDraft(h.makeDraft(parseSource(refused...), parseSource(request)))
 	require.Equal(t, "the new request is ordered", keys[request.Key()], true)
+}
+
+func TestBlockLeavesOutTheProofOfARecentApproval(t *testing.T) {
+	h := newHarness(t)
+	approval := h.submit("ann", openGate, permitted)
+	use := h.signCitation(approval)
+	built, keys := h.commitDraft(h.makeDraft(parseSource(h.attachProof(use, approval))))
+	require.Equal(t, "the use is ordered", keys[use.Key()], true)
+	require.Equal(t, "the block's entries and cost", [2]int{len(built.Entries), built.Layer.Cost()}, [2]int{1, 1})
+}
+
+func TestUseThatNeedsAProofIsOrderedOnlyWithoutPadding(t *testing.T) {
+	h := newHarness(t)
+	approval := h.submit("ann", openGate, permitted)
+	h.commit(time.Hour)
+	use, padded := h.signCitation(approval), *h.chain.Prove(approval.index)
+	padded.Transitions = slices.Repeat([]certificate.Transition{{CertifiedHeader: padded.CertifiedHeader, Next: h.chain.NewMembership(1, 128)}}, 2)
+	source := parseSource(require.Value(use.WithProof(padded.Encode())))
+	_, keys := h.commitDraft(h.makeDraft(source))
+	require.Equal(t, "the padded copy is ordered", keys[use.Key()], false)
+	require.Equal(t, "IsMalformed", source[0].IsMalformed, true)
+	built, keys := h.commitDraft(h.makeDraft(parseSource(h.attachProof(use, approval))))
+	require.Equal(t, "the plain copy is ordered after its proof", keys[use.Key()] && len(built.Entries) == 2, true)
 }
