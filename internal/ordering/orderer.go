@@ -111,8 +111,7 @@ type Orderer struct {
 	// early has each peer's latest messages for later views.
 	early [certificate.MaxMemberCount][]wire.Message
 	// The rest describes the peers, the network and the workers, so it outlasts a view.
-	replies       [certificate.MaxMemberCount]budget
-	batchReplies  [certificate.MaxMemberCount]budget
+	budgets       [certificate.MaxMemberCount]peerBudgets
 	commitLatency time.Duration
 	busyUntil     time.Duration
 	nextForwardAt time.Duration
@@ -302,16 +301,4 @@ func (o *Orderer) sendOrHandle(to certificate.MemberID, message wire.Message) {
 	} else {
 		o.host.Send(to, message)
 	}
-}
-
-// budget is a leaky bucket whose unit is time. Its zero value is full.
-type budget struct{ paidUntil time.Duration }
-
-// trySpend takes cost, unless the spending is burst ahead of now.
-func (b *budget) trySpend(now, cost, burst time.Duration) bool {
-	if b.paidUntil-now >= burst {
-		return false
-	}
-	b.paidUntil = max(b.paidUntil, now) + cost
-	return true
 }

@@ -93,25 +93,30 @@ func (m *Cut) read(input *cryptobyte.String) bool {
 		codec.ReadBytes24(input, &m.InheritedPart) && input.CopyBytes(m.Signature[:]) && m.isSorted()
 }
 
-func (m *Cut) isSorted() bool {
-	for i := 1; i < len(m.Entries); i++ {
-		if m.Entries[i].Origin <= m.Entries[i-1].Origin {
-			return false
-		}
-	}
-	for i := 1; i < len(m.Inline); i++ {
-		if m.Inline[i].Origin <= m.Inline[i-1].Origin {
+// areEntriesSorted reports that the origins are distinct and ascending.
+func areEntriesSorted(entries []Entry) bool {
+	for i := 1; i < len(entries); i++ {
+		if entries[i].Origin <= entries[i-1].Origin {
 			return false
 		}
 	}
 	return true
 }
 
+func (m *Cut) isSorted() bool {
+	for i := 1; i < len(m.Inline); i++ {
+		if m.Inline[i].Origin <= m.Inline[i-1].Origin {
+			return false
+		}
+	}
+	return areEntriesSorted(m.Entries)
+}
+
 // CutRequest asks for the cuts above AboveHeight. It also asks a leader to make cuts up to DemandedHeight, which may be 0.
 type CutRequest struct {
 	ViewID
 	AboveHeight, DemandedHeight uint64
-	// Timed has the newest manifest of each origin on which the sender times the leader. The leader asks for the QCs that it lacks.
+	// Timed has the newest manifest of each origin on which the sender times the leader, sorted by origin. The leader asks for the QCs that it lacks.
 	Timed []Entry
 }
 
@@ -126,5 +131,5 @@ func (m *CutRequest) write(builder *cryptobyte.Builder) {
 
 func (m *CutRequest) read(input *cryptobyte.String) bool {
 	return m.readViewID(input) && input.ReadUint64(&m.AboveHeight) && input.ReadUint64(&m.DemandedHeight) &&
-		codec.ReadList(input, &m.Timed, certificate.MaxMemberCount, (*Entry).read)
+		codec.ReadList(input, &m.Timed, certificate.MaxMemberCount, (*Entry).read) && areEntriesSorted(m.Timed)
 }

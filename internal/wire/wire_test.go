@@ -100,6 +100,7 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 		Encode(&Manifest{Batches: slices.Repeat([]BatchID{{Size: MaxBatchSize}}, MaxManifestSize/MaxBatchSize+1)}),
 		Encode(&Cut{Entries: make([]Entry, 2)}),
 		Encode(&Cut{Inline: make([]InlineGroup, 2)}),
+		Encode(&CutRequest{Timed: make([]Entry, 2)}),
 		Encode(&Cut{Inline: []InlineGroup{{Origin: 0, Inputs: make(Inputs, MaxInlineSize)}, {Origin: 1, Inputs: make(Inputs, 1)}}}),
 		Encode(&Votes{Votes: make([]certificate.SignedStatement, 1)}),
 		Encode(&Votes{Votes: slices.Repeat([]certificate.SignedStatement{{Statement: certificate.Statement{Kind: certificate.KindCommit}}}, MaxStatementCount+1)}),
