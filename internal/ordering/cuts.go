@@ -35,6 +35,8 @@ type heldCut struct {
 	hash       certificate.Hash
 	arrival    consensus.Arrival
 	isAccepted bool
+	// isReleased reports that the cut is committed, and that each of its entries has freed its lane.
+	isReleased bool
 	// entryFetch paces the requests for the manifests that the member lacks.
 	entryFetch fetchTimer
 	// sentTo has the peers that were sent the cut because they seemed to hold another.
@@ -108,10 +110,8 @@ func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
 		held != nil && held.message.Signature == cut.Signature {
 		return
 	}
+	// A correct leader's signatures are deterministic. So another one is a fault of the sender or of the leader, even for the same hash.
 	hash := cut.Hash()
-	if held != nil && held.hash == hash {
-		return
-	}
 	if from != o.config.Self && !o.verifySignatures(hash, []wire.MemberSignature{{Signer: o.core.Leader(), Signature: cut.Signature}})[0] {
 		o.host.Penalize(from, "invalid signature on a cut")
 		return
@@ -184,10 +184,14 @@ func (o *Orderer) isEntryBacked(held *heldCut, entry wire.Entry) bool {
 	if acceptedSequence := o.view.cuts.findEntry(entry.Origin).Sequence; acceptedSequence > 0 && entry.Sequence <= acceptedSequence {
 		return true
 	}
-	if entry.Sequence < origin.committedSequence && held.message.Height <= o.core.Tip().Height { // a backed manifest has replaced it
+	if entry.Sequence < origin.committed.Sequence && held.message.Height <= o.core.Tip().Height { // a backed manifest has replaced it
 		return true
 	}
-	manifest := origin.findManifest(entry)
+	return o.isManifestBacked(origin.findManifest(entry))
+}
+
+// isManifestBacked accepts nil.
+func (o *Orderer) isManifestBacked(manifest *heldManifest) bool {
 	return manifest != nil && (manifest.ack != nil || o.findQC(manifest) != nil)
 }
 
@@ -209,25 +213,36 @@ func (o *Orderer) acceptCut(held *heldCut) {
 	held.isAccepted, cuts.accepted = true, held
 }
 
-// dropCommittedCuts keeps the cut of the last committed block, and those that the member has yet to accept. Each backed entry frees its
-// lane even if the cut is not accepted. A leader could otherwise withhold one QC from a member, until its full lanes stop its acknowledgements.
+// dropCommittedCuts keeps the cut of the last committed block, and those that the member has yet to accept.
+// Every committed cut frees the lanes, since the last one need not name what an earlier one has made the member hold.
 func (o *Orderer) dropCommittedCuts() {
 	cuts, tipHeight, lowestHeight := &o.view.cuts, o.core.Tip().Height, o.getLowestHeight()
-	var lastCommitted *heldCut
+	var unreleased []*heldCut
 	for height, held := range cuts.held {
-		if height <= tipHeight && (lastCommitted == nil || height > lastCommitted.message.Height) {
-			lastCommitted = held
+		if height <= tipHeight && !held.isReleased {
+			unreleased = append(unreleased, held)
 		}
 		if height < lowestHeight {
 			delete(cuts.held, height)
 		}
 	}
-	if lastCommitted == nil {
-		return
+	slices.SortFunc(unreleased, func(a, b *heldCut) int { return cmp.Compare(a.message.Height, b.message.Height) })
+	for _, held := range unreleased {
+		o.releaseLanes(held)
 	}
-	for _, entry := range lastCommitted.message.Entries {
-		if o.isEntryBacked(lastCommitted, entry) {
-			o.view.laneByID[entry.Origin].release(entry)
+}
+
+// releaseLanes has each backed entry of a committed cut free its lane, even if the cut is not accepted. A leader
+// could otherwise withhold one QC from a member, until its full lanes stop its acknowledgements.
+func (o *Orderer) releaseLanes(held *heldCut) {
+	held.isReleased = true
+	for _, entry := range held.message.Entries {
+		switch origin := o.view.laneByID[entry.Origin]; {
+		case origin == nil || entry.Sequence <= origin.committed.Sequence:
+		case o.isManifestBacked(origin.findManifest(entry)):
+			origin.release(entry)
+		default:
+			held.isReleased = false
 		}
 	}
 }

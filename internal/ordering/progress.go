@@ -77,7 +77,7 @@ func (o *Orderer) findPendingSince() time.Duration {
 	minAnnouncedAt := min(cmp.Or(arrivedAt, view.timers.committedAt), view.timers.committedAt) - o.timing.Late
 	for _, origin := range view.lanes {
 		for _, held := range origin.manifests {
-			if held.certifiedAt != 0 && held.entry.Sequence > origin.committedSequence && !held.entry.IsEmpty() {
+			if held.certifiedAt != 0 && held.entry.Sequence > origin.committed.Sequence && !held.entry.IsEmpty() {
 				since = min(since, max(held.announcedAt, minAnnouncedAt)-spreadTime)
 			}
 		}
