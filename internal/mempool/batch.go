@@ -96,15 +96,20 @@ func (p *Pool) markOverdue(height uint64) {
 	}
 }
 
-// checkBatches checks, once, the inputs that the committed blocks, which end at height, have passed over.
+// checkBatches checks the inputs that the committed blocks, which end at height, have passed over. It checks each once, and at every later commit
+// each principal's oldest. An input that has since become unorderable is no backlog, so few blocks follow, and it keeps its principal's others out.
 func (p *Pool) checkBatches(height uint64) {
 	for _, live := range p.batches {
-		if live.isChecked || live.namedHeight == 0 || live.namedHeight > height {
+		if live.namedHeight == 0 || live.namedHeight > height {
 			continue
 		}
 		for _, held := range live.items {
-			if held.batch == live && !held.isBuilt {
-				p.refuseIfUnorderable(held)
+			author := held.principal
+			if held.batch != live || held.isBuilt || live.isChecked && author.checkedCommitCount == p.commitCount {
+				continue
+			}
+			if !p.refuseIfUnorderable(held) {
+				author.checkedCommitCount = p.commitCount
 			}
 		}
 		live.isChecked = true

@@ -31,6 +31,8 @@ type principal struct {
 
 	// lastBatch is the last one that took an item of the principal.
 	lastBatch *batch
+	// checkedCommitCount is Pool.commitCount when a batched item of the principal last passed its check.
+	checkedCommitCount int
 
 	throttledUntil time.Duration
 	// allowedRate is this origin's part of the principal's share, in units a second. It fills the token bucket credit, which limits a throttled principal.
