@@ -58,12 +58,14 @@ func startUpgradedScenario(t *testing.T, byzantineID int) (scenario, *certificat
 	s.setPolicy(policy + redemptionPermit)
 	origin := s.nodes[1]
 	approval := must(certificate.ParseEntry(s.requireApproval(origin, 0).Entry))
-	for _, member := range s.nodes {
-		readiness, _ := member.process.machine.Directory().FindDueReadiness(member.id)
-		s.submitInput(state.NewStatementInput(s.adversary.sign(member, readiness)), origin)
+	for rules := certificate.Rules5; rules <= certificate.LatestRules; rules++ {
+		for _, member := range s.nodes {
+			readiness, _ := member.process.machine.Directory().FindDueReadiness(member.id)
+			s.submitInput(state.NewStatementInput(s.adversary.sign(member, readiness)), origin)
+		}
+		s.require(s.runUntil(3*time.Second, func() bool { return origin.process.machine.Directory().Rules() == rules }), "the next rules version")
+		s.runFor(time.Second)
 	}
-	s.require(s.runUntil(3*time.Second, func() bool { return origin.process.machine.Directory().Rules() == certificate.LatestRules }), "the latest rules version")
-	s.runFor(time.Second)
 	return s, s.proveRequest(origin, approval.Request)
 }
 
