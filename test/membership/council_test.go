@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -35,11 +36,29 @@ type council struct {
 	signer          client.Signer
 }
 
+// newMemberCommand returns a localcouncil.Options.Command whose members run under the system call filter of the systemd unit.
+func newMemberCommand(t *testing.T) func(certificate.MemberID, string) *exec.Cmd {
+	newCommand := localcouncil.NewMemberCommand(counciltest.BuildBinary(t))
+	return func(id certificate.MemberID, directory string) *exec.Cmd {
+		return applyUnitFilter(newCommand(id, directory))
+	}
+}
+
+// startFounders is counciltest.Start with newMemberCommand.
+func startFounders(t *testing.T, options provision.Options) *counciltest.Council {
+	options.Directory = t.TempDir()
+	memberCommand := newMemberCommand(t)
+	require.Value(provision.Init(options))
+	founders := counciltest.Launch(t, localcouncil.Options{Directory: options.Directory, Command: memberCommand})
+	founders.WaitUntilReady()
+	return founders
+}
+
 func startCouncil(t *testing.T, memberCount int) *council {
-	c := &council{Council: counciltest.Start(t, provision.Options{MemberCount: memberCount}), t: t, joinerDirectory: t.TempDir()}
+	c := &council{Council: startFounders(t, provision.Options{MemberCount: memberCount}), t: t, joinerDirectory: t.TempDir()}
 	c.client, c.signer = c.Connect("eng-0000")
 	c.joiners = localcouncil.New(localcouncil.Options{
-		Directory: c.joinerDirectory, Command: localcouncil.NewMemberCommand(counciltest.BuildBinary(t)),
+		Directory: c.joinerDirectory, Command: newMemberCommand(t),
 		OnExit: func(id certificate.MemberID, err error) { t.Errorf("new member %d exited: %v", id, err) },
 	})
 	t.Cleanup(c.joiners.Close)

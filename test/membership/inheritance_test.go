@@ -46,12 +46,12 @@ type successorCouncil struct {
 
 // createSuccessor follows the runbook for a council in which eng-0001 holds a lease of leasedResource.
 func createSuccessor(t *testing.T) *successorCouncil {
-	var options provision.Options
+	options := provision.Options{MemberCount: certificate.MinMemberCount}
 	attributes := require.Value(certificate.NewContext(map[string]any{"note": strings.Repeat("x", inheritedNoteSize)}))
 	for index := range inheritedResourceCount {
 		options.Changes = append(options.Changes, certificate.Change{Kind: certificate.ChangePutResource, Name: fmt.Sprint("pump/", index), Attributes: attributes})
 	}
-	predecessor := &council{Council: counciltest.Start(t, options), t: t}
+	predecessor := &council{Council: startFounders(t, options), t: t}
 	predecessor.runAs("eng-0001", exitSuccess, "request", "--action", "lease.acquire", "--resource", leasedResource, "--timeout", "1m")
 	proposalID := predecessor.proposeChange("revoke", "eng-0002")
 	ids := predecessor.ListRunning()
@@ -233,7 +233,7 @@ func TestSuccessorResumesLoadingAfterARestartAndAdmitsALateMember(t *testing.T) 
 	for _, id := range []certificate.MemberID{1, lateMember} {
 		require.NoError(t, os.Remove(filepath.Join(s.getMemberPath(id), memberdir.InheritedStateFile)))
 	}
-	options := localcouncil.Options{Directory: s.directory, Command: localcouncil.NewMemberCommand(counciltest.BuildBinary(t))}
+	options := localcouncil.Options{Directory: s.directory, Command: newMemberCommand(t)}
 	restarted := counciltest.Launch(t, options, 0, 1, 2)
 	restarted.WaitUntilReady()
 	restarted.Restart(lateMember)

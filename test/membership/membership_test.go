@@ -32,7 +32,10 @@ var (
 // sampleSize is the number of certified entries that are fetched again from the member that was offline.
 const sampleSize = 200
 
-func TestMain(m *testing.M) { counciltest.Main(m) }
+func TestMain(m *testing.M) {
+	runLauncher()
+	counciltest.Main(m)
+}
 
 func TestRotateAllKeysAndReplaceMembersUnderLoad(t *testing.T) {
 	c := startCouncil(t, *memberCount)

@@ -33,6 +33,14 @@ func TestUnitWaitsForSynchronizedClock(t *testing.T) {
 	}
 }
 
+// Without an error number, systemd kills a process that makes a filtered call, such as a credential_process of the archive.
+func TestUnitFailsAFilteredSystemCall(t *testing.T) {
+	unit := require.Value(os.ReadFile(filepath.Join(rootDirectory, "deploy/bulwark-member@.service")))
+	if !regexp.MustCompile(`(?m)^SystemCallErrorNumber=EPERM$`).Match(unit) {
+		t.Error("the unit lacks SystemCallErrorNumber=EPERM")
+	}
+}
+
 // A browser refuses the members' self-signed certificates, and members send no CORS header.
 func TestManualDoesNotAdvertiseGRPCWeb(t *testing.T) {
 	for _, path := range append(require.Value(filepath.Glob(rootDirectory+"/docs/*.md")), rootDirectory+"/README.md") {
