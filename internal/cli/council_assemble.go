@@ -82,7 +82,7 @@ always give the same council ID.`,
 			changes = append(changes,
 				certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policyText},
 				certificate.Change{Kind: certificate.ChangeSetThreshold, Value: threshold})
-			flags.options.Changes = changes
+			flags.options.Changes, flags.options.RequiresAdministrators = changes, true
 			return flags.assembleGenesis(command, descriptorPaths)
 		},
 	}

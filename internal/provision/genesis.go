@@ -20,8 +20,9 @@ type GenesisOptions struct {
 	Changes certificate.ChangeSet
 	// LeaderOrder lists the preferred sites of the leader, best first.
 	LeaderOrder []string
-	// Rules is state.GenesisSpec.Rules.
-	Rules certificate.RulesVersion
+	// Rules and RequiresAdministrators are those of state.GenesisSpec.
+	Rules                  certificate.RulesVersion
+	RequiresAdministrators bool
 	// Predecessor is the hash of the last locked header of the council that
 	// this one succeeds, or zero.
 	Predecessor certificate.Hash
@@ -46,7 +47,7 @@ func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 		options.Changes = append(slices.Clip(options.Changes), certificate.Change{Kind: certificate.ChangeSetLeaderOrder, Sites: options.LeaderOrder})
 	}
 	genesisTime := certificate.TimestampOf(options.Time)
-	spec := state.GenesisSpec{Time: genesisTime, Changes: options.Changes, Rules: options.Rules}
+	spec := state.GenesisSpec{Time: genesisTime, Changes: options.Changes, Rules: options.Rules, RequiresAdministrators: options.RequiresAdministrators}
 	if options.Inheritance != nil {
 		spec.Changes, spec.Inheritance = slices.Concat(options.Inheritance.Settings, options.Changes), options.Inheritance.Link
 	}

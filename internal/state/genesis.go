@@ -18,6 +18,8 @@ type GenesisSpec struct {
 	// Changes installs the policy, the principals and the resources. With no
 	// administrator among the principals, none of them can ever change.
 	Changes certificate.ChangeSet
+	// RequiresAdministrators refuses such a genesis with ErrLockout.
+	RequiresAdministrators bool
 	// SnapshotPeriod defaults to DefaultSnapshotPeriod.
 	SnapshotPeriod time.Duration
 	// Rules defaults to the version that Changes starts with, as
@@ -43,6 +45,9 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 		return nil, err
 	}
 	registry, err := buildGenesisRegistry(encoded, spec.Time)
+	if err == nil && spec.RequiresAdministrators {
+		err = registry.checkLockout()
+	}
 	if err == nil && exportedRules == 0 { // a successor keeps the policy in force
 		err = registry.policy.CheckInstallable()
 	}
