@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -265,12 +267,25 @@ func (s *Service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) 
 		}
 	}
 	if message.GetChecksProposal() {
-		for _, problem := range caller.directory.ListProposalProblems(request) {
+		for _, problem := range truncateLines(caller.directory.ListProposalProblems(request)) {
 			response.ProposalProblems = append(response.ProposalProblems, codec.EscapeText(problem))
 		}
 	}
-	for _, detail := range explanation.Details {
+	for _, detail := range truncateLines(explanation.Details) {
 		response.Diagnostics = append(response.Diagnostics, strings.ToValidUTF8(detail, "\uFFFD"))
 	}
 	return response, nil
+}
+
+// truncateLines bounds a list of texts in the response to a dry run, and ends a shortened one with the number of the others.
+func truncateLines(lines []string) []string {
+	const maxLineCount, maxTotalSize = 1 << 10, 256 << 10
+	size := 0
+	for count, line := range lines {
+		if count == maxLineCount || size >= maxTotalSize {
+			return append(slices.Clip(lines[:count]), fmt.Sprintf("and %d more", len(lines)-count))
+		}
+		size += len(line)
+	}
+	return lines
 }

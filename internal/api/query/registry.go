@@ -18,6 +18,8 @@ import (
 const (
 	maxRegistryPageLength = 512
 	maxRegistryPageSize   = 1 << 20
+	// maxRegistryPageFieldCount leaves room for the last item. The largest, a principal, has under 6,000 fields.
+	maxRegistryPageFieldCount = bulwarkv1.MaxResponseFieldCount / 2
 )
 
 type registryPageRequest interface {
@@ -76,13 +78,16 @@ func readRegistryPage[T any, M proto.Message](ctx context.Context, s *Service, r
 		return nil, "", s.ReportRefusal(prover.OverloadedRefusal)
 	}
 	defer release()
-	pageLength, size := int(min(cmp.Or(request.GetPageSize(), maxRegistryPageLength), maxRegistryPageLength)), 0
+	pageLength := int(min(cmp.Or(request.GetPageSize(), maxRegistryPageLength), maxRegistryPageLength))
+	size, fieldCount := 0, 0
 	for item := range iterate(caller.directory, request.GetStartName()) {
-		if len(page) == pageLength || size >= maxRegistryPageSize {
+		if len(page) == pageLength || size >= maxRegistryPageSize || fieldCount >= maxRegistryPageFieldCount {
 			return page, getName(item), nil
 		}
 		described := describe(item)
-		page, size = append(page, described), size+proto.Size(described)
+		page = append(page, described)
+		size += proto.Size(described)
+		fieldCount += bulwarkv1.CountFields(described)
 	}
 	return page, "", nil
 }

@@ -59,7 +59,10 @@ func (c *Council) Govern(changes ...certificate.Change) {
 	c.checkError(err)
 	administrators := c.Connect(client.Options{})
 	defer administrators.Close()
-	proposal := Submit(c.t, administrators, "admin-0", *requests[0], certificate.OutcomePending)
+	for _, upload := range requests[:len(requests)-1] {
+		Submit(c.t, administrators, "admin-0", *upload, certificate.OutcomeAccepted)
+	}
+	proposal := Submit(c.t, administrators, "admin-0", *requests[len(requests)-1], certificate.OutcomePending)
 	review := certificate.Request{Kind: certificate.RequestReview, Target: proposal.Entry.Request.AsTarget(), Approve: true}
 	Submit(c.t, administrators, "admin-1", review, certificate.OutcomeAccepted)
 }

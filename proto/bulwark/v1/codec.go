@@ -14,8 +14,9 @@ import (
 // Two bytes on the wire can decode to a struct of a hundred, so the fields of a
 // message, nested ones included, are counted before it is decoded.
 const (
-	maxRequestFieldCount  = 1 << 12
-	maxResponseFieldCount = 1 << 17
+	maxRequestFieldCount = 1 << 12
+	// MaxResponseFieldCount bounds CountFields of a response. Released clients have this value, so members must not exceed it.
+	MaxResponseFieldCount = 1 << 17
 )
 
 // WithRequestLimits bounds the bytes and the fields of every message that a handler receives.
@@ -28,7 +29,7 @@ func WithRequestLimits() connect.HandlerOption {
 // WithResponseLimits is WithRequestLimits for a client. Signatures and hashes do not compress.
 func WithResponseLimits() connect.ClientOption {
 	return connect.WithClientOptions(
-		connect.WithReadMaxBytes(MaxResponseMessageSize), connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(binaryCodec{maxResponseFieldCount}))
+		connect.WithReadMaxBytes(MaxResponseMessageSize), connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(binaryCodec{MaxResponseFieldCount}))
 }
 
 // binaryCodec is a connect.Codec. The generated code passes it only a proto.Message.
@@ -52,6 +53,12 @@ func (c binaryCodec) Unmarshal(data []byte, value any) error {
 
 func newFieldCountError(limit int) error {
 	return fmt.Errorf("the message has more than %d fields and list elements", limit)
+}
+
+// CountFields returns the number of fields that a client counts in message, or any number above MaxResponseFieldCount if that is exceeded.
+func CountFields(message proto.Message) int {
+	data, _ := proto.Marshal(message) // a message without an encoding is never sent
+	return countFields(data, message.ProtoReflect().Descriptor(), MaxResponseFieldCount)
 }
 
 // countFields stops above limit, and at malformed data. Each byte of a packed list counts as an element.

@@ -1243,9 +1243,10 @@ type Progress struct {
 	ActiveResourceCount *uint32 `protobuf:"varint,12,opt,name=active_resource_count,json=activeResourceCount,proto3,oneof" json:"active_resource_count,omitempty"`
 	// Empty, or one item for each resource of a fleet approval, about its last redemption. The
 	// states are 0 none or no result announced, 1 no result yet, 2 succeeded and 3 failed.
-	AttemptStates []byte  `protobuf:"bytes,13,opt,name=attempt_states,json=attemptStates,proto3" json:"attempt_states,omitempty"`
-	AttemptsLeft  []byte  `protobuf:"bytes,14,opt,name=attempts_left,json=attemptsLeft,proto3" json:"attempts_left,omitempty"`
-	ExitCodes     []int32 `protobuf:"zigzag32,15,rep,packed,name=exit_codes,json=exitCodes,proto3" json:"exit_codes,omitempty"`
+	AttemptStates []byte `protobuf:"bytes,13,opt,name=attempt_states,json=attemptStates,proto3" json:"attempt_states,omitempty"`
+	AttemptsLeft  []byte `protobuf:"bytes,14,opt,name=attempts_left,json=attemptsLeft,proto3" json:"attempts_left,omitempty"`
+	// A client counts each byte of a packed list as a field, so 64 packed fleets would exceed its limit.
+	ExitCodes []int32 `protobuf:"zigzag32,15,rep,name=exit_codes,json=exitCodes,proto3" json:"exit_codes,omitempty"`
 	// A redemption lacks the result that it announced, and the time to report it has ended.
 	IsResultPeriodOver bool `protobuf:"varint,16,opt,name=is_result_period_over,json=isResultPeriodOver,proto3" json:"is_result_period_over,omitempty"`
 	// The request is a use of break-glass that can be acknowledged now.
@@ -3905,7 +3906,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
 	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\x12)\n" +
-	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xdc\x06\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xe0\x06\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -3923,9 +3924,9 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x11blocked_resources\x18\v \x01(\fR\x10blockedResources\x127\n" +
 	"\x15active_resource_count\x18\f \x01(\rH\x00R\x13activeResourceCount\x88\x01\x01\x12%\n" +
 	"\x0eattempt_states\x18\r \x01(\fR\rattemptStates\x12#\n" +
-	"\rattempts_left\x18\x0e \x01(\fR\fattemptsLeft\x12\x1d\n" +
+	"\rattempts_left\x18\x0e \x01(\fR\fattemptsLeft\x12!\n" +
 	"\n" +
-	"exit_codes\x18\x0f \x03(\x11R\texitCodes\x121\n" +
+	"exit_codes\x18\x0f \x03(\x11B\x02\x10\x00R\texitCodes\x121\n" +
 	"\x15is_result_period_over\x18\x10 \x01(\bR\x12isResultPeriodOver\x123\n" +
 	"\x15awaits_acknowledgment\x18\x11 \x01(\bR\x14awaitsAcknowledgment\x12:\n" +
 	"\x19is_acknowledgment_overdue\x18\x12 \x01(\bR\x17isAcknowledgmentOverdueB\x18\n" +
