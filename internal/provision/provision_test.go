@@ -31,6 +31,7 @@ func TestSpreadMembers(t *testing.T) {
 }
 
 func TestFreePortRangesDoNotOverlap(t *testing.T) {
+	provision.ReleasePortsAfter(t)
 	// Without reservations, some of 40 random ranges would overlap in 99% of runs.
 	var basePorts []int
 	for range 40 {
@@ -101,6 +102,7 @@ func TestOnlyAFounderGetsAVotingDataDirectory(t *testing.T) {
 
 // A child process holds copies of its parent's sockets until it has called exec.
 func TestFreePortsCanBeBoundWhileProcessesStart(t *testing.T) {
+	provision.ReleasePortsAfter(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	var starters sync.WaitGroup
 	defer starters.Wait()
