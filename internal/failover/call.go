@@ -54,6 +54,8 @@ type Attempt struct {
 	window *copyWindow
 	// expectedLatency is the time within which a copy should succeed, by its member's report.
 	expectedLatency time.Duration
+	// isLoneRetry reports a retry that was sent while no member held more than one.
+	isLoneRetry bool
 
 	// isAnswered is set by the member's answer, and isFinished once the call has verified that. A repetition clears both.
 	isAnswered, isFinished bool

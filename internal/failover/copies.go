@@ -232,7 +232,9 @@ func (c *copier) sendRetry(call *Call, next candidate, notBefore time.Time) {
 	if isTrial {
 		r.trials = trials{c.now, r.trials.failureCount + 1}
 	}
-	window.admit(c.sendAttempt(call, e), c.now)
+	a := c.sendAttempt(call, e)
+	window.admit(a, c.now)
+	a.isLoneRetry = window.size < 2 && !r.hasRetryQueue()
 }
 
 func (c *copier) sendAttempt(call *Call, e *Endpoint) *Attempt {

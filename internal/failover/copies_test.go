@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -202,4 +203,55 @@ func TestAnswerToACopyCountsAfterItsStreamHasClosed(t *testing.T) {
 	c.CloseStream(copied.endpoint.stream, errors.New("connection reset"), c.now)
 	_, isFinal := c.RecordAnswer(copied, Answer{Value: "certificate"}, c.now)
 	require.Equal(t, "the answer is final", isFinal, true)
+}
+
+// serveBacklog starts callCount submissions in an outage, and returns how many succeed within duration after it, at members that take latency for each.
+func serveBacklog(c *testClient, callCount int, latency, duration time.Duration) (successCount int) {
+	calls := make([]*Call, callCount)
+	for i := range calls {
+		calls[i] = c.startSubmission("engineer")
+	}
+	c.runFor(stepMargin)
+	c.now = c.now.Add(backlogAge)
+	answerAttempts := func(call *Call, answer Answer) (isFinal bool) {
+		for _, a := range call.attempts {
+			if !a.isFinished && c.now.Sub(a.sentAt) >= latency && !isFinal {
+				_, isFinal = c.RecordAnswer(c.ReceiveAnswer(a.endpoint.stream, call.tag, c.now), answer, c.now)
+			}
+		}
+		return isFinal
+	}
+	for _, call := range calls {
+		answerAttempts(call, Answer{Err: errors.New("not ready")})
+	}
+	for endsAt := c.now.Add(duration); c.now.Before(endsAt); c.runFor(stepMargin) {
+		calls = slices.DeleteFunc(calls, func(call *Call) bool {
+			isFinal := answerAttempts(call, Answer{})
+			if isFinal {
+				c.FinishCall(call, c.now)
+			}
+			return isFinal
+		})
+	}
+	return callCount - len(calls)
+}
+
+func TestBacklogOfAnOutageDrainsOnASlowCouncil(t *testing.T) {
+	const callCount, roundTripCount = 600, 20
+	for _, latency := range []time.Duration{maxTargetLatency / 2, maxTargetLatency + timelyLatency, 2 * time.Second} {
+		c := newTestClient(t, "a", "b")
+		require.Equal(t, "successes at "+latency.String(), serveBacklog(c, callCount, latency, roundTripCount*latency), callCount)
+	}
+}
+
+func TestBacklogOfAnOutageYieldsInAnOverload(t *testing.T) {
+	const latency, roundTripCount = 2 * maxTargetLatency, 20
+	c := newTestClient(t, "a", "b")
+	c.setReports(&bulwarkv1.LoadReport{IsOverloaded: true})
+	for _, m := range c.members {
+		m.stream.report.isOverloaded = true
+	}
+	if count := serveBacklog(c, 600, latency, roundTripCount*latency); count == 0 || count > len(c.members)*roundTripCount {
+		t.Errorf("%d successes in %d round trips, expected some and at most one at a time for each member", count, roundTripCount)
+	}
 }

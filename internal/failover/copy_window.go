@@ -1,6 +1,9 @@
 package failover
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Before any copy has succeeded, a member may hold those of the calls that start within minCopyAge or twice its delay, within these limits.
@@ -28,6 +31,8 @@ type copyWindow struct {
 	pausedUntil      time.Time
 	// peakCount is the highest activeCount since the window was last idle.
 	peakCount int
+	// baseLatency is that of a retry which had no queue of this client's retries before it, or 0.
+	baseLatency time.Duration
 }
 
 func (w *copyWindow) hasRoom(principal string, minSize int, now time.Time) bool {
@@ -35,7 +40,7 @@ func (w *copyWindow) hasRoom(principal string, minSize int, now time.Time) bool 
 }
 
 func (w *copyWindow) admit(a *Attempt, now time.Time) {
-	if now.Sub(w.usedAt) > maxBackoff {
+	if now.Sub(selectLaterTime(w.usedAt, w.servedAt)) > maxBackoff {
 		w.size, w.peakCount = min(w.size, minCopyCount), 0
 	}
 	w.add(a.call.principal)
@@ -112,6 +117,10 @@ func (r *Router) recordService(a *Attempt, now time.Time) {
 		e.repeats.resize(maxGrowthFactor, 1)
 	case !a.call.isSubmission() || a.window == nil && len(a.call.attempts) > 1:
 	default:
+		if a.window == &e.retries {
+			e.updateBaseLatency(a, latency)
+			target = max(target, scaleDuration(e.retries.baseLatency, queuedLatencyFactor))
+		}
 		growthFactor := computeGrowthFactor(latency, target)
 		if a.window == nil {
 			growthFactor = max(growthFactor, minNewCallGrowthFactor)
@@ -125,6 +134,24 @@ func (r *Router) recordService(a *Attempt, now time.Time) {
 	if r.lateCalls.backlogs.Len() > 0 {
 		r.scheduleTick(now, now)
 	}
+}
+
+// updateBaseLatency takes the latency of the retry a. If no queue of this client's retries was before it and the member reports
+// no overload, fewer retries would not lower that latency: the council is slow, and a backlog that waited for a faster one would time out.
+func (e *Endpoint) updateBaseLatency(a *Attempt, latency time.Duration) {
+	switch {
+	case e.isOverloaded():
+		e.retries.baseLatency = 0
+	case a.isLoneRetry:
+		e.retries.baseLatency = latency
+	default:
+		e.retries.baseLatency = min(e.retries.baseLatency, latency)
+	}
+}
+
+// hasRetryQueue reports that some member holds more than one retry.
+func (r *Router) hasRetryQueue() bool {
+	return slices.ContainsFunc(r.ranking, func(e *Endpoint) bool { return e.retries.activeCount > 1 })
 }
 
 // callRate counts the calls of consecutive periods of wholePoolAge.
