@@ -19,9 +19,10 @@ import (
 
 const (
 	// A chunk ends early at the first QC after targetChunkBytes of blocks. A
-	// source that sends maxChunkBytes without a QC has failed.
+	// source that sends maxChunkBytes without a QC has failed. That covers
+	// two runs without one that meet at the end of a segment.
 	targetChunkBytes = 24 << 20
-	maxChunkBytes    = 128 << 20
+	maxChunkBytes    = 2*segment.MaxUncertifiedBytes + segment.MaxFrameSize
 	// minEntryMemory is what even an empty entry takes once it is decoded and hashed.
 	minEntryMemory = 128
 	// maxSmallBlockCount blocks usually fit a frame or two.

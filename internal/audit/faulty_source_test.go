@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -63,18 +64,31 @@ func TestMirrorRepairsASegmentWhoseDigestWasReplaced(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// A mirror that is opened again counts the frames that its active file already has.
 func TestCopyWriterRefusesALongRunWithoutAQC(t *testing.T) {
-	log := newTestLog(t).growWith(1000, func(int, certificate.Timestamp) []byte { return make([]byte, 60_000) })
-	writer := require.Value(mirror.NewCopyWriter(t.TempDir(), testLayout, certificate.Header{}, log.Council.VerifyQC, func(segment.SegmentFile) error { return nil }))
-	defer writer.Close()
-	for data, err := range log.store.ReadFrames(t.Context(), 0, log.Tip.Height) {
-		frame := require.Value(segment.ParseFrame(require.Value(data, err)))
-		frame.Certified = nil
-		if err := writer.Add(require.Value(segment.NewCopiedFrame(frame, frame.Encode(), nil))); errors.Is(err, segment.ErrDamaged) {
-			return
+	const entrySize = 60_000
+	log, layout := newTestLog(t), segment.Layout{FrameBits: 6, SegmentBits: 12}
+	log.store = require.Value(logstore.Open(memdisk.New(1), "/log", log.Council, log.Entries[:1], logstore.Options{Layout: layout}))
+	entry := make([]byte, entrySize)
+	log.growWith(segment.MaxUncertifiedBytes/entrySize+50, func(int, certificate.Timestamp) []byte { return entry })
+	directory := t.TempDir()
+	for _, frameLimit := range []int{20, math.MaxInt} {
+		writer := require.Value(mirror.NewCopyWriter(directory, layout, certificate.Header{}, log.Council.VerifyQC, func(segment.SegmentFile) error { return nil }))
+		defer writer.Close()
+		for data, err := range log.store.ReadFrames(t.Context(), getPositionAfterCopy(new(writer.LastWritten())).Height, log.Tip.Height) {
+			frame := require.Value(segment.ParseFrame(require.Value(data, err)))
+			frame.Certified = nil
+			if err := writer.Add(require.Value(segment.NewCopiedFrame(frame, frame.Encode(), nil))); err != nil {
+				require.Equal(t, "whether the error "+err.Error()+" is about QCs", errors.Is(err, segment.ErrDamaged) && strings.Contains(err.Error(), "no QC in"), true)
+				return
+			}
+			if frameLimit--; frameLimit == 0 {
+				break
+			}
 		}
+		require.NoError(t, writer.Close())
 	}
-	t.Error("60 MB without a QC were stored")
+	t.Error("over MaxUncertifiedBytes without a QC were stored")
 }
 
 func TestMergedFrameIsTheFaultOfItsSource(t *testing.T) {
@@ -88,18 +102,18 @@ func TestMergedFrameIsTheFaultOfItsSource(t *testing.T) {
 
 func TestEmptyEntriesCountTowardsAChunksMemory(t *testing.T) {
 	log := newTestLog(t)
-	for range 6 {
+	for range 11 {
 		log.commit(log.Append(time.Second, make([][]byte, 200_000)...))
 	}
-	read := &chunkRead{start: 1, end: 10}
+	read := &chunkRead{start: 1, end: 20}
 	var failures []error
-	for data, err := range log.store.ReadFrames(t.Context(), 1, 6) {
+	for data, err := range log.store.ReadFrames(t.Context(), 1, 11) {
 		frame := require.Value(segment.ParseFrame(require.Value(data, err)))
 		frame.Certified = nil
 		failures = append(failures, read.addFrame(frame.Encode()))
 	}
 	if err := errors.Join(failures...); err == nil || !strings.Contains(err.Error(), "no QC within") {
-		t.Errorf("1.2 million entries without a QC gave %v", err)
+		t.Errorf("2.2 million entries without a QC gave %v", err)
 	}
 }
 

@@ -54,8 +54,6 @@ type CopyWriter struct {
 	held   segment.CopiedFrame
 	// detached is nil unless file is that of SkipTo.
 	detached *detachedFile
-	// uncertified covers the frames that this writer has taken.
-	uncertified segment.UncertifiedRun
 	// syncs holds at most one fsync, which runs while the next frames are written.
 	syncs errgroup.Group
 }
@@ -104,19 +102,22 @@ func (w *CopyWriter) LastWritten() certificate.Header {
 // Add takes the next frame, or another version of the last one. If its boundaries
 // are not those of the layout, or too many frames lack a QC, the error matches ErrDamaged and nothing changes.
 func (w *CopyWriter) Add(frame segment.CopiedFrame) error {
-	previous, previousLast := w.scan.Last, w.LastWritten()
+	previous, previousLast, uncertified := w.scan.Last, w.LastWritten(), w.scan.Uncertified
 	isNext := w.held.Frame != nil && frame.Parent == w.held.Last
 	if isNext {
 		previous, previousLast = w.held.Frame, w.held.Last
+		if err := uncertified.AddFrame(w.held.Frame, len(w.held.Encoded)); err != nil {
+			return err
+		}
 	}
 	if frame.Parent != previousLast {
 		return fmt.Errorf("%w: the frame at height %d does not follow the one before", segment.ErrDamaged, frame.FirstHeight())
 	}
 	isFirstOfSegment := w.scan.Layout.IsFirstOfSegment(frame.Frame)
 	if isFirstOfSegment {
-		previous = nil
+		previous, uncertified = nil, segment.UncertifiedRun{}
 	}
-	if err := errors.Join(w.checkBoundaries(previous, frame.Frame), w.uncertified.AddFrame(frame.Frame, len(frame.Encoded))); err != nil {
+	if err := errors.Join(w.checkBoundaries(previous, frame.Frame), uncertified.AddFrame(frame.Frame, len(frame.Encoded))); err != nil {
 		return err
 	}
 	if isNext {

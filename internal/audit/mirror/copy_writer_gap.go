@@ -33,7 +33,7 @@ func (w *CopyWriter) SkipTo(parent certificate.Header) error {
 		return err
 	}
 	w.file, w.detached, w.parent = file, &detachedFile{path: created.Name()}, parent
-	w.scan, w.held, w.uncertified = segment.NewFrameScan(w.scan.Layout), segment.CopiedFrame{}, segment.UncertifiedRun{}
+	w.scan, w.held = segment.NewFrameScan(w.scan.Layout), segment.CopiedFrame{}
 	return nil
 }
 

@@ -250,12 +250,12 @@ func TestCrashDuringEvictionLosesNothing(t *testing.T) {
 }
 
 func TestCopyWithoutItsQCsIsRefused(t *testing.T) {
-	f := newFixture(t, segment.Layout{FrameBits: 4, SegmentBits: 10}, 1)
-	for f.Tip.LogSize < 1<<10 {
+	f := newFixture(t, segment.Layout{FrameBits: 4, SegmentBits: 11}, 1)
+	for f.Tip.LogSize < 1<<11 {
 		f.addBlock(1000, slices.Repeat([][]byte{make([]byte, 60_000)}, 32)...)
 		f.certify(false)
 	}
-	store := f.open(f.grow(1200, 3).newFilledDisk())
+	store := f.open(f.grow(2200, 3).newFilledDisk())
 	source := alteredSource{store, func(frame *segment.Frame) bool { frame.Certified = nil; return true }}
 	_, err := store.VerifyCopy(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(source, store))
 	if !errors.Is(err, segment.ErrDamaged) || !strings.Contains(err.Error(), "no QC in") {

@@ -18,7 +18,7 @@ const (
 	// MaxFrameSize bounds an encoded frame, and its payload once decompressed.
 	MaxFrameSize = 32 << 20
 	// maxGenesisPayloadSize applies instead to the payload of the genesis frame, which holds a whole registry.
-	// With maxUncertifiedBytes, it fits the buffer of an auditor.
+	// With MaxUncertifiedBytes, it fits the buffer of an auditor.
 	maxGenesisPayloadSize = 80 << 20
 	// maxGenesisBytes leaves room for the sizes of the entries.
 	maxGenesisBytes = maxGenesisPayloadSize - 1<<20

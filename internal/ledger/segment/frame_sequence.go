@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// maxUncertifiedBytes bounds the memory, encoded and decoded, of consecutive frames without a
-	// QC in a segment from another machine. A Byzantine source therefore cannot fill the disk. Auditors
-	// and catch-up buffer 128 MiB, which holds two such runs that meet at the end of a segment.
-	maxUncertifiedBytes = 48 << 20
+	// MaxUncertifiedBytes bounds the decoded size of consecutive frames without a QC in a segment from another
+	// machine, so that a Byzantine source cannot fill the disk. It must cover what a member appends under one QC
+	// after a restart: a backlog of 48 MiB, and the 32 blocks of 2 MiB whose commit took it past that limit.
+	MaxUncertifiedBytes = 112 << 20
 	// decodedBlockSize approximates a decoded block without its entries.
 	decodedBlockSize = 256
 )
@@ -31,16 +31,21 @@ func VerifyFetchedFrame(frame *Frame, verifyQC VerifyQCFunc) error {
 // UncertifiedRun measures the frames since the last one with a QC.
 type UncertifiedRun struct{ byteCount int }
 
-// AddFrame extends or ends the run, and fails once it exceeds maxUncertifiedBytes.
+// AddFrame extends or ends the run, and fails once it exceeds MaxUncertifiedBytes.
 func (r *UncertifiedRun) AddFrame(frame *Frame, encodedSize int) error {
-	r.byteCount += encodedSize + frame.entryBytes + decodedBlockSize*len(frame.blocks)
-	if frame.HasTip() {
-		r.byteCount = 0
-	}
-	if r.byteCount > maxUncertifiedBytes {
+	r.extend(frame, encodedSize)
+	if r.byteCount > MaxUncertifiedBytes {
 		return fmt.Errorf("%w: no QC in the %d bytes up to height %d", ErrDamaged, r.byteCount, frame.Last.Height)
 	}
 	return nil
+}
+
+// extend counts encodedSize only if it is over twice the decoded size, as that of a padded frame is.
+func (r *UncertifiedRun) extend(frame *Frame, encodedSize int) {
+	r.byteCount += max(frame.entryBytes+decodedBlockSize*len(frame.blocks), encodedSize/2)
+	if frame.HasTip() {
+		r.byteCount = 0
+	}
 }
 
 // FrameSequence checks that frames form the start of a segment that every reader accepts.

@@ -31,6 +31,8 @@ type FrameScan struct {
 	Parent certificate.Header
 	// Last is the last frame, or nil.
 	Last *Frame
+	// Uncertified ends with Last.
+	Uncertified UncertifiedRun
 }
 
 // NewFrameScan returns a scan that has no frame yet. The zero layout means DefaultLayout.
@@ -44,13 +46,13 @@ func (s *FrameScan) Add(frame CopiedFrame) {
 		s.Parent = frame.Parent
 	}
 	s.Last = frame.Frame
+	s.Uncertified.extend(frame.Frame, len(frame.Encoded))
 	s.Index.Add(frame.Frame, len(frame.Encoded))
 	s.digest.Write(frame.Encoded)
 }
 
 // ReadFrames adds the frames of reader up to endHeight, and stops with the first error. It may read further.
 func (s *FrameScan) ReadFrames(reader io.Reader, endHeight uint64, verifyQC VerifyQCFunc) error {
-	var uncertified UncertifiedRun
 	var batch []verifiedFrame
 	for batchSize := 1; s.Index.End.BlockCount < endHeight; batch = batch[1:] {
 		if len(batch) == 0 {
@@ -61,6 +63,7 @@ func (s *FrameScan) ReadFrames(reader io.Reader, endHeight uint64, verifyQC Veri
 		if next.err != nil {
 			return next.err
 		}
+		uncertified := s.Uncertified
 		if err := errors.Join(s.Layout.CheckBoundaries(s.Last, next.Frame), uncertified.AddFrame(next.Frame, len(next.Encoded))); err != nil {
 			return err
 		}

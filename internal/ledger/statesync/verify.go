@@ -14,8 +14,9 @@ const (
 	blockMemorySize = 256
 	// minEntryMemorySize is that of the slice of an empty entry.
 	minEntryMemorySize = 24
-	// maxUncertifiedSize bounds the decoded blocks that wait for a later frame's QC.
-	maxUncertifiedSize = 4 * segment.MaxFrameSize
+	// maxUncertifiedSize bounds the decoded blocks that wait for a later frame's QC. They are stored
+	// under that one QC, so a higher limit would let a faulty peer cause a segment that readers refuse.
+	maxUncertifiedSize = segment.MaxUncertifiedBytes
 )
 
 // A FrameVerifier turns the consecutive frames of one untrusted source into runs.
