@@ -131,6 +131,7 @@ func TestSourceCannotHideRetainedEntriesBehindItsStart(t *testing.T) {
 	withRetention, retainedIndex := newDeletedHistory(t)
 	for _, h := range []*ledgertest.History{withRetention, ledgertest.NewHistory(t, testMemberCount).GrowKept(800)} {
 		liar := h.OpenLedger(h.SourceDisk.Clone(1), ledgertest.NoSnapshotLag)
+		liar.Store.SetDeletionLimit(func() certificate.Timestamp { return h.Chain.Tip.Time })
 		require.NoError(t, liar.Store.SetMinIndex(retainedIndex+300))
 		require.NoError(t, liar.Store.DeleteExpired(t.Context(), liar.Store.NewReader(t.Context(), nil).ReadEdgeHashes))
 		var warnings warningList

@@ -96,5 +96,6 @@ func (r retentionReport) print(output io.Writer) {
 	}
 	if !r.ExpiredUntil.IsZero() {
 		fmt.Fprintf(output, "Any entries up to %s have expired.\n", formatTime(r.ExpiredUntil))
+		fmt.Fprintln(output, "The members keep those that they have not deleted yet, as long as a legal hold, a notice period or a longer retention covers them.")
 	}
 }

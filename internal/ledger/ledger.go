@@ -93,6 +93,7 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 	if err != nil {
 		return nil, err
 	}
+	l.Store.SetDeletionLimit(l.GetDeletionLimit)
 	err = l.RestoreLocalState(context.Background(), options.SnapshotLag)
 	if isRepairable(err) {
 		options.Logger.Warn("the state cannot be rebuilt from this disk; it will be fetched from peers", "cause", err)

@@ -12,6 +12,16 @@ import (
 
 // Members delete by two kept snapshots, which together let an auditor check the deletion. The newest gives the time up
 // to which entries have expired. The last one at that time, the base, gives the state from which the rest can be replayed.
+// The retention in force can lower that time.
+
+// GetDeletionLimit returns the block time up to which the retention and the holds at the tip allow a deletion, or 0.
+// It is safe for concurrent use.
+func (l *Ledger) GetDeletionLimit() certificate.Timestamp {
+	if !l.HasState() {
+		return 0
+	}
+	return l.Machine.Directory().GetRetention().DeletionLimit
+}
 
 // KeepSnapshot keeps the latest certified snapshot beside the log, if its interval has none. It is safe for concurrent use.
 func (l *Ledger) KeepSnapshot() error {
@@ -54,9 +64,9 @@ func (l *Ledger) NeedsKeptSnapshot(candidate logstore.KeptSnapshot) bool {
 	if l.Store.NeedsSnapshot(candidate) {
 		return true
 	}
-	expiryTime := l.Machine.Directory().GetRetention().ExpiryTime
-	base, _ := l.Store.ListSnapshots().FindLastAt(expiryTime)
-	return base.Time < candidate.Time && candidate.Time <= expiryTime
+	limit := l.GetDeletionLimit()
+	base, _ := l.Store.ListSnapshots().FindLastAt(limit)
+	return base.Time < candidate.Time && candidate.Time <= limit
 }
 
 // certifiedExpiry caches the expiry time in a kept snapshot, which only a whole Restore reads.
@@ -68,29 +78,15 @@ type certifiedExpiry struct {
 // DeleteExpired deletes the segments and the snapshots before the base. fetchEdge supplies the Merkle nodes that this
 // ledger cannot read itself. It is safe for concurrent use, except with itself.
 func (l *Ledger) DeleteExpired(ctx context.Context, fetchEdge logstore.EdgeSource) error {
-	if !l.HasState() {
+	if !l.HasState() || l.Machine.Directory().GetRetention().ExpiryTime == 0 {
 		return nil
 	}
-	retention := l.Machine.Directory().GetRetention()
-	if retention.ExpiryTime == 0 {
-		return nil
-	}
-	base, minIndex, err := l.findBase(retention.IsPaused())
+	base, minIndex, err := l.findBase(l.GetDeletionLimit())
 	if err != nil {
 		return err
 	}
-	// A pause also keeps what expired before it. A member that lacks those segments still needs to know its start.
-	if retention.IsPaused() && l.Store.HasSegmentBefore(max(minIndex, l.Store.GetMinIndex())) {
-		return nil
-	}
-	if minIndex > l.Store.GetMinIndex() {
-		// The snapshot from which the member restarts must be later than the base.
-		if err := l.SaveSnapshot(); err != nil {
-			return err
-		}
-		if err := l.Store.SetMinIndex(minIndex); err != nil {
-			return err
-		}
+	if err := l.RaiseMinIndex(minIndex); err != nil {
+		return err
 	}
 	err = l.Store.DeleteExpired(ctx, func(logSize uint64) ([]segment.Hash, error) {
 		if hashes, err := l.Store.NewReader(ctx, nil).ReadEdgeHashes(logSize); err == nil {
@@ -98,17 +94,27 @@ func (l *Ledger) DeleteExpired(ctx context.Context, fetchEdge logstore.EdgeSourc
 		}
 		return fetchEdge(logSize)
 	})
-	if err != nil {
+	if err != nil || !l.Store.CanDelete(base.Time) {
 		return err
 	}
 	return l.Store.RemoveSnapshotsBefore(base.DigestIndex)
 }
 
-// findBase returns the base and the first entry that it needs, or zero values. It reads the file of a new base, so it never relies on a damaged one.
-// If isPaused, the base is the first snapshot, at which the peers stopped deleting.
-func (l *Ledger) findBase(isPaused bool) (base logstore.KeptSnapshot, minIndex uint64, err error) {
+// RaiseMinIndex is Store.SetMinIndex, after storing a later snapshot from which the member can restart.
+func (l *Ledger) RaiseMinIndex(minIndex uint64) error {
+	if minIndex <= l.Store.GetMinIndex() {
+		return nil
+	}
+	if err := l.SaveSnapshot(); err != nil {
+		return err
+	}
+	return l.Store.SetMinIndex(minIndex)
+}
+
+// findBase returns the base up to limit and the first entry that it needs, or zero values. It reads the file of a new base, so it never relies on a damaged one.
+func (l *Ledger) findBase(limit certificate.Timestamp) (base logstore.KeptSnapshot, minIndex uint64, err error) {
 	snapshots, _ := l.Store.ListSnapshots().Split(l.Store.Tip().Header.LogSize)
-	if len(snapshots) == 0 {
+	if len(snapshots) == 0 || limit == 0 {
 		return base, 0, nil
 	}
 	if newest := snapshots[len(snapshots)-1]; newest != l.expiry.snapshot {
@@ -118,10 +124,7 @@ func (l *Ledger) findBase(isPaused bool) (base logstore.KeptSnapshot, minIndex u
 		}
 		l.expiry = certifiedExpiry{newest, machine.Directory().GetRetention().ExpiryTime}
 	}
-	base, found := snapshots.FindLastAt(l.expiry.expiryTime)
-	if found && isPaused {
-		base = snapshots[0]
-	}
+	base, found := snapshots.FindLastAt(min(l.expiry.expiryTime, limit))
 	if !found || base == l.base && l.baseIndex <= l.Store.GetMinIndex() {
 		return base, 0, nil
 	}

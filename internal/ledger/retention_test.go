@@ -114,3 +114,47 @@ func TestSnapshotsOfAnEarlierReleasesLogAreComputed(t *testing.T) {
 	}
 	require.Equal(t, "the end of the next range", require.Value(h.Source.ComputeSnapshots(t.Context(), 0, skipThrottle)), 0)
 }
+
+func TestRaisedRetentionKeepsWhatAnEarlierOneLetExpire(t *testing.T) {
+	t.Parallel()
+	setRetention := func(dayCount uint32) certificate.Change {
+		return certificate.Change{Kind: certificate.ChangeSetRetention, Value: dayCount}
+	}
+	for name, changes := range map[string][]certificate.Change{
+		"raised":           {setRetention(180)},
+		"ended and raised": {setRetention(0), setRetention(180)},
+		"raised under a hold": {
+			{Kind: certificate.ChangePlaceHold, LegalHold: "case"}, setRetention(180), {Kind: certificate.ChangeReleaseHold, LegalHold: "case"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := ledgertest.NewHistory(t, 4)
+			retainedIndex := h.GrowUntilExpiry()
+			for _, change := range changes {
+				h.Govern(change)
+			}
+			// The first entries are now 138 days old.
+			h.RunFor(state.DeletionNotice + 8*ledgertest.Day).DeleteExpired(h.Source)
+			h.CheckEntries(h.Source)
+			h.RunFor(6 * ledgertest.Day).DeleteExpired(h.Source)
+			h.CheckRetained(h.Source, retainedIndex)
+		})
+	}
+}
+
+func TestHoldDuringTheFetchOfTheEdgeKeepsEveryEntry(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	h.GrowUntilExpiry()
+	snapshots, store := h.Source.Store.ListSnapshots(), h.Source.Store
+	require.NoError(t, store.SetMinIndex(1000))
+	require.NoError(t, store.DeleteExpired(t.Context(), func(logSize uint64) ([]segment.Hash, error) {
+		h.Govern(certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"})
+		return store.NewReader(t.Context(), nil).ReadEdgeHashes(logSize)
+	}))
+	require.NoError(t, store.RemoveSnapshotsBefore(1000))
+	h.CheckEntries(h.Source)
+	require.Equal(t, "the minimum index and the start", store.GetMinIndex()+store.GetStart().LogSize, 0)
+	require.Equal(t, "the number of snapshots", len(store.ListSnapshots()), len(snapshots))
+}

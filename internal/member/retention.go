@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -25,7 +26,7 @@ const (
 func (m *member) startRetention(factory promauto.Factory) {
 	client := m.newSyncClient(snapshotFetchBytesPerSecond)
 	m.runStorageTask("retention", factory, func() error {
-		if err := m.ledger.KeepSnapshot(); err != nil || !m.isCurrent() { // an old state may lack a legal hold
+		if err := m.ledger.KeepSnapshot(); err != nil || !m.isCurrent() { // CanDelete would refuse
 			return err
 		}
 		if err := client.DeleteExpired(m.ctx); !logstore.IsMissing(err) || len(m.ledger.Store.Gaps()) == 0 {
@@ -46,11 +47,16 @@ func (m *member) startRetention(factory promauto.Factory) {
 		func(retention state.Retention) float64 { return float64(retention.NoticeEnd.Time().Unix()) })
 }
 
-// deleteArchivedObjects follows the member's own deletions, unless the council has paused them, or may have without this member's knowledge.
-func (m *member) deleteArchivedObjects() error {
-	if !m.ledger.HasState() || !m.isCurrent() || m.ledger.Machine.Directory().GetRetention().IsPaused() {
-		return nil
+// getDeletionLimit is 0 unless the member is current, since an old state may lack a legal hold.
+func (m *member) getDeletionLimit() certificate.Timestamp {
+	if !m.isCurrent() {
+		return 0
 	}
+	return m.ledger.GetDeletionLimit()
+}
+
+// deleteArchivedObjects follows the member's own deletions.
+func (m *member) deleteArchivedObjects() error {
 	return m.archiver.DeleteExpired(m.ctx, time.Now(), archiveDeletionPassCount*m.getStorageTaskInterval())
 }
 

@@ -36,6 +36,7 @@ const (
 func (m *member) startStorage() error {
 	factory := promauto.With(m.metrics.registry)
 	m.ledger.Store.SetAssignment(m.newAssignment())
+	m.ledger.Store.SetDeletionLimit(m.getDeletionLimit)
 	if err := m.startArchiver(factory); err != nil {
 		return err
 	}
@@ -93,6 +94,7 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 		return err
 	}
 	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, m.ledger.VerifyLinkedQC, newThrottle(archiveBytesPerSecond), m.logger)
+	archiver.IsCurrent = m.isCurrent
 	countUnarchived, m.archiver = archiver.CountUnarchived, archiver
 	m.group.Go(func() error { m.monitorArchive(); return nil })
 	m.runStorageTask("archive", factory, func() error {

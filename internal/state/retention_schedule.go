@@ -75,13 +75,12 @@ type Retention struct {
 	LegalHolds []string
 	// NoticeEnd is the earliest time of the next expiry, or 0 unless a notice is running.
 	NoticeEnd certificate.Timestamp
-	// ExpiryTime is the block time up to which entries have expired, or 0.
+	// ExpiryTime is the block time up to which entries have expired under this or an earlier retention, or 0.
+	// No member has deleted a later entry.
 	ExpiryTime certificate.Timestamp
-}
-
-// IsPaused reports that members must delete nothing now, not even what has expired.
-func (r Retention) IsPaused() bool {
-	return r.DayCount == 0 || len(r.LegalHolds) > 0 || r.NoticeEnd != 0
+	// DeletionLimit is the block time up to which members may delete now. It is 0 under a hold, during a
+	// notice and without a retention, and below ExpiryTime while a raised retention covers expired entries.
+	DeletionLimit certificate.Timestamp
 }
 
 // GetRetention returns the retention in force.
@@ -91,5 +90,16 @@ func (d *Directory) GetRetention() Retention {
 	if d.expirySchedule.remainingNotice > 0 && len(settings.legalHolds) == 0 {
 		retention.NoticeEnd = d.time.Add(d.expirySchedule.remainingNotice)
 	}
+	if settings.dayCount > 0 && len(settings.legalHolds) == 0 && d.expirySchedule.remainingNotice == 0 {
+		retention.DeletionLimit = d.expirySchedule.computeDeletionLimit()
+	}
 	return retention
+}
+
+// computeDeletionLimit moves once a day, as expiryTime does, so that members agree on their base.
+func (s *expirySchedule) computeDeletionLimit() certificate.Timestamp {
+	if s.expiryTime <= s.cutoff {
+		return s.expiryTime
+	}
+	return s.cutoff - s.cutoff%certificate.Timestamp(day.Microseconds())
 }

@@ -24,6 +24,9 @@ var errNotListed = errors.New("the archive does not list the object")
 
 // Archiver uploads a store's sealed segments, evicts the old ones and scrubs their copies.
 type Archiver struct {
+	// IsCurrent, if set before the first pass, reports whether the store is known to be near the council's tip.
+	IsCurrent func() bool
+
 	archive  *Archive
 	store    *logstore.Store
 	config   Config
@@ -47,8 +50,13 @@ type Archiver struct {
 	// probeOrdinal counts the turns of CheckReachability.
 	probeOrdinal atomic.Uint64
 	listing      listingSchedule
-	// pageLength is maxListedCount, except in tests.
+	// nextLocalHeight is where the next page of checkLocalObjects starts.
+	nextLocalHeight uint64
+	// snapshotPassCount counts the calls of UploadSnapshots.
+	snapshotPassCount int
+	// pageLength is maxListedCount, and readClock time.Now, except in tests.
 	pageLength int
+	readClock  func() time.Time
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
@@ -69,7 +77,8 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 	return &Archiver{
 		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
 		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),
-		archivedSnapshots: make(map[uint64]bool), pageLength: maxListedCount,
+		archivedSnapshots: make(map[uint64]bool), pageLength: maxListedCount, readClock: time.Now,
+		deletion: deletionSchedule{refusalCounts: make(map[string]int)},
 	}
 }
 
@@ -111,13 +120,13 @@ func (a *Archiver) setArchived(segment segment.SegmentRange, isArchived bool) {
 // missing on either side, and stops at any other error. The segments that have failed least
 // often come first, so none blocks the others. The error includes the damage that reads have found.
 func (a *Archiver) Synchronize(ctx context.Context) error {
-	a.forgetSegmentsBefore(a.store.GetStart())
+	a.forgetDeletedSegments()
 	sealed, expired, failures := a.store.ListSealed(), a.listExpired(), a.takeDamageReports()
 	defer func() { a.isEvictionBlocked.Store(len(expired) > 0) }()
-	if err := cmp.Or(a.archive.credentials.refresh(ctx), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
+	if err := cmp.Or(a.archive.credentials.refresh(ctx), a.checkLocalObjects(ctx, sealed), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
 		return errors.Join(append(failures, err)...)
 	}
-	for _, segment := range a.listDue(sealed, expired) {
+	for _, segment := range a.listDue(a.skipPossiblyDeleted(sealed), expired) {
 		height := segment.Start.BlockCount
 		if segment.IsEvicted {
 			if !a.archived[height] {
@@ -192,11 +201,16 @@ func (a *Archiver) takeDamageReports() (failures []error) {
 			a.damaged[report.Segment.Start.BlockCount] = true
 		}
 	}
+	a.forgetListing()
+	return []error{fmt.Errorf("the archive cannot serve %d evicted segments, the first %s: %w", len(reports), reports[0].Segment.FileName(), reports[0].Cause)}
+}
+
+// forgetListing makes the next pass and the next check list the whole archive.
+func (a *Archiver) forgetListing() {
 	a.listing.isComplete.Store(false)
 	clear(a.archived)
 	clear(a.archivedSnapshots)
 	a.archivedCount.Store(0)
-	return []error{fmt.Errorf("the archive cannot serve %d evicted segments, the first %s: %w", len(reports), reports[0].Segment.FileName(), reports[0].Cause)}
 }
 
 // selectSegments returns those of sealed for which isSelected is true.

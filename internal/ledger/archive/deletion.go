@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,72 +11,142 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
+// maxRefusalCount refused deletions end a pass, so that a missing permission does not delay the uploads.
+const maxRefusalCount = 64
+
+// deletionBound is the start of the store's log and its minimum index at one time.
+type deletionBound struct {
+	start    segment.Position
+	minIndex uint64
+}
+
 // deletionSchedule belongs to DeleteExpired.
 type deletionSchedule struct {
-	// pending is the start of the store's log at seenAt, and snapshotIndex its minimum index then.
-	pending       segment.Position
-	snapshotIndex uint64
-	seenAt        time.Time
-	// done is the position before which the archive has no object.
-	done segment.Position
-	// forgotten is the last argument of forgetSegmentsBefore.
+	// pending was the store's bound at seenAt, and becomes due after the delay. The archive has no object before done.
+	pending, due, done deletionBound
+	seenAt             time.Time
+	// refusedTime is that of the earliest object that Store.CanDelete has refused, or 0.
+	refusedTime certificate.Timestamp
+	// refusalCounts has the failed deletions of an object, by its name.
+	refusalCounts map[string]int
+	// forgotten is the position before which forgetDeletedSegments has dropped everything.
 	forgotten segment.Position
+}
+
+// expiredObject is an object, and the time of the last block that needs it.
+type expiredObject struct {
+	name string
+	time certificate.Timestamp
 }
 
 // DeleteExpired deletes the objects of the segments and snapshots that the store has deleted at least delay before now.
 // The other members need that time to move their own start, and would otherwise take the deletion for damage.
-// It must not run concurrently with Synchronize.
+// Each object is the last copy, so each needs the consent of Store.CanDelete. One whose deletion the
+// server refuses delays no other. DeleteExpired must not run concurrently with Synchronize.
 func (a *Archiver) DeleteExpired(ctx context.Context, now time.Time, delay time.Duration) error {
-	schedule, start := &a.deletion, a.store.GetStart()
-	if schedule.pending == schedule.done && start != schedule.done {
-		schedule.pending, schedule.snapshotIndex, schedule.seenAt = start, a.store.GetMinIndex(), now
+	schedule, current := &a.deletion, deletionBound{a.store.GetStart(), a.store.GetMinIndex()}
+	if schedule.pending == schedule.due && current.start != schedule.due.start {
+		schedule.pending, schedule.seenAt = current, now
 	}
-	if a.config.IsReadOnly || schedule.pending == schedule.done || now.Sub(schedule.seenAt) < delay {
+	if now.Sub(schedule.seenAt) >= delay {
+		schedule.due = schedule.pending
+	}
+	if a.config.IsReadOnly || schedule.due == schedule.done || !a.store.CanDelete(schedule.refusedTime) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	names, err := a.listExpiredNames(ctx, schedule.pending, schedule.snapshotIndex)
-	for i := 0; i < len(names) && err == nil; i++ {
-		err = a.archive.deleteObject(ctx, names[i])
+	objects, err := a.listExpiredObjects(ctx, deletionBound{schedule.due.start, min(schedule.due.minIndex, current.minIndex)})
+	if err == nil {
+		schedule.refusedTime, err = a.deleteObjects(ctx, objects)
 	}
 	if err != nil {
-		return fmt.Errorf("delete the archive's objects before index %d: %w", schedule.pending.LogSize, err)
+		schedule.refusedTime = 0 // the next call repeats the failed objects
+		return fmt.Errorf("delete the archive's objects before index %d: %w", schedule.due.start.LogSize, err)
 	}
-	if len(names) > 0 {
-		a.logger.Info("deleted archive objects after their retention", "object_count", len(names), "first_retained_index", schedule.pending.LogSize)
+	if schedule.refusedTime == 0 {
+		schedule.done = schedule.due
+		clear(schedule.refusalCounts)
 	}
-	schedule.done = schedule.pending
 	return nil
 }
 
-func (a *Archiver) listExpiredNames(ctx context.Context, start segment.Position, snapshotIndex uint64) (names []string, err error) {
+// deleteObjects returns the earliest time that Store.CanDelete has refused, or 0. It stops if the server fails, or has
+// refused maxRefusalCount objects. Those that it has refused least often come first, so none blocks the others.
+func (a *Archiver) deleteObjects(ctx context.Context, objects []expiredObject) (refusedTime certificate.Timestamp, err error) {
+	refusalCounts := a.deletion.refusalCounts
+	slices.SortStableFunc(objects, func(left, right expiredObject) int {
+		return cmp.Or(cmp.Compare(refusalCounts[left.name], refusalCounts[right.name]), cmp.Compare(left.time, right.time))
+	})
+	var refusals []error
+	deletedCount := 0
+	for _, object := range objects {
+		if err = a.archive.credentials.refresh(ctx); err != nil || len(refusals) == maxRefusalCount {
+			break
+		}
+		if !a.store.CanDelete(object.time) {
+			refusedTime = min(cmp.Or(refusedTime, object.time), object.time)
+			continue
+		}
+		err = a.archive.client.RemoveObject(ctx, a.archive.bucket, a.archive.prefix+object.name, minio.RemoveObjectOptions{})
+		if err == nil {
+			delete(refusalCounts, object.name)
+			deletedCount++
+			continue
+		}
+		refusalCounts[object.name]++
+		err = fmt.Errorf("%s: %w", object.name, err)
+		if !IsRefusal(err) {
+			break
+		}
+		refusals, err = append(refusals, err), nil
+	}
+	if deletedCount > 0 {
+		a.logger.Info("deleted archive objects after their retention", "object_count", deletedCount, "first_retained_index", a.deletion.due.start.LogSize)
+	}
+	if len(refusals) > 0 {
+		err = errors.Join(fmt.Errorf("the server has refused %d objects, the first %w", len(refusals), refusals[0]), err)
+	}
+	return refusedTime, err
+}
+
+// listExpiredObjects returns the objects before bound. A snapshot serves the segments up to the next one.
+func (a *Archiver) listExpiredObjects(ctx context.Context, bound deletionBound) (objects []expiredObject, err error) {
 	for object, err := range a.archive.List(ctx, 0) {
 		if err != nil {
 			return nil, err
 		}
-		if object.End.BlockCount > start.BlockCount {
+		if object.End.BlockCount > bound.start.BlockCount {
 			break
 		}
-		names = append(names, object.FileName())
+		objects = append(objects, expiredObject{object.FileName(), object.End.Time})
 	}
+	segmentCount := len(objects)
 	for kept, err := range a.archive.listSnapshots(ctx, 0) {
 		if err != nil {
 			return nil, err
 		}
-		if kept.DigestIndex >= snapshotIndex {
+		if len(objects) > segmentCount {
+			objects[len(objects)-1].time = kept.Time
+		}
+		if kept.DigestIndex >= bound.minIndex {
 			break
 		}
-		names = append(names, getSnapshotObjectName(kept))
+		objects = append(objects, expiredObject{getSnapshotObjectName(kept), kept.Time})
 	}
-	return names, nil
+	return objects, nil
 }
 
-// forgetSegmentsBefore drops what the archiver knows about deleted segments.
-func (a *Archiver) forgetSegmentsBefore(start segment.Position) {
+// forgetDeletedSegments drops what the archiver knows about the segments that the store has deleted.
+func (a *Archiver) forgetDeletedSegments() {
+	start := a.store.GetStart()
+	if sealed := a.store.ListSealed(); len(sealed) > 0 && sealed[0].Start.BlockCount < start.BlockCount {
+		start = sealed[0].Start // a legal hold has kept it
+	}
 	if start == a.deletion.forgotten {
 		return
 	}
@@ -84,11 +156,4 @@ func (a *Archiver) forgetSegmentsBefore(start segment.Position) {
 	maps.DeleteFunc(a.failureCounts, func(height uint64, _ int) bool { return height < start.BlockCount })
 	a.archivedCount.Store(int64(len(a.archived)))
 	a.scrubRetries = slices.DeleteFunc(a.scrubRetries, func(retry scrubRetry) bool { return retry.segment.Start.BlockCount < start.BlockCount })
-}
-
-func (a *Archive) deleteObject(ctx context.Context, name string) error {
-	if err := a.credentials.refresh(ctx); err != nil {
-		return err
-	}
-	return a.client.RemoveObject(ctx, a.bucket, a.prefix+name, minio.RemoveObjectOptions{})
 }

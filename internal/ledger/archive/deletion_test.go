@@ -4,8 +4,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,4 +63,84 @@ func TestArchiveFollowsTheDeletionsOfTheStore(t *testing.T) {
 	if _, err := f.archive.FindSegment(ctx, f.Tip.Height); !errors.Is(err, logstore.ErrOutOfRange) {
 		t.Fatalf("a search past the segments gives %v, expected ErrOutOfRange", err)
 	}
+}
+
+// newDeletionFixture returns an archiver whose store has deleted its first three segments. onDelete gets the name of
+// each object that is to be deleted, and returns a status that refuses the request, or 0.
+func newDeletionFixture(t *testing.T, onDelete func(name string) int) (*fixture, *Archiver, []logstore.SealedSegment) {
+	f := newProxiedFixture(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.Method != http.MethodDelete {
+			return false
+		}
+		status := onDelete(path.Base(request.URL.Path))
+		if status != 0 {
+			writer.WriteHeader(status)
+		}
+		return status != 0
+	})
+	f.appendDays(4, 100)
+	archiver, sealed := f.newArchiver(Config{}), f.store.ListSealed()
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	f.deleteLocallyBefore(sealed[3])
+	return f, archiver, sealed
+}
+
+func (f *fixture) deleteLocallyBefore(first logstore.SealedSegment) {
+	ctx := f.t.Context()
+	require.NoError(f.t, errors.Join(f.store.SetMinIndex(first.Start.LogSize), f.store.DeleteExpired(ctx, f.store.NewReader(ctx, nil).ReadEdgeHashes)))
+}
+
+func (f *fixture) requireObjects(expected ...logstore.SealedSegment) {
+	f.t.Helper()
+	var names []string
+	for _, sealed := range expected {
+		names = append(names, sealed.FileName())
+	}
+	require.Equal(f.t, "the objects", fmt.Sprint(f.listObjectNames()), fmt.Sprint(names))
+}
+
+func TestEachDeletionOfAnObjectChecksTheLimitInForce(t *testing.T) {
+	t.Parallel()
+	var limit atomic.Int64
+	var placesHold atomic.Bool
+	f, archiver, sealed := newDeletionFixture(t, func(string) int {
+		if placesHold.Swap(false) {
+			limit.Store(0)
+		}
+		return 0
+	})
+	f.store.SetDeletionLimit(func() certificate.Timestamp { return certificate.Timestamp(limit.Load()) })
+	limit.Store(int64(f.Tip.Time))
+	placesHold.Store(true)
+	require.NoError(t, archiver.DeleteExpired(t.Context(), time.Now(), 0))
+	f.requireObjects(sealed[1:]...)
+
+	limit.Store(int64(sealed[2].End.Time - 1)) // the hold is released under a longer retention
+	require.NoError(t, archiver.DeleteExpired(t.Context(), time.Now(), 0))
+	f.requireObjects(sealed[2:]...)
+	limit.Store(int64(f.Tip.Time))
+	require.NoError(t, archiver.DeleteExpired(t.Context(), time.Now(), 0))
+	f.requireObjects(sealed[3:]...)
+}
+
+func TestLockedObjectDelaysNoOtherDeletion(t *testing.T) {
+	t.Parallel()
+	var lockedName atomic.Value
+	f, archiver, sealed := newDeletionFixture(t, func(name string) int {
+		if name == lockedName.Load() {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	lockedName.Store(sealed[0].FileName())
+	for _, firstOrdinal := range []int{3, 4} {
+		f.deleteLocallyBefore(sealed[firstOrdinal])
+		if err := archiver.DeleteExpired(t.Context(), time.Now(), 0); err == nil || !strings.Contains(err.Error(), sealed[0].FileName()) {
+			t.Fatalf("DeleteExpired = %v, expected an error that names the locked object", err)
+		}
+		f.requireObjects(slices.Concat(sealed[:1], sealed[firstOrdinal:])...)
+	}
+	lockedName.Store("")
+	require.NoError(t, archiver.DeleteExpired(t.Context(), time.Now(), 0))
+	f.requireObjects(sealed[4:]...)
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
+// snapshotListingPassCount calls of UploadSnapshots, which is an hour for a member, separate two listings of all snapshots.
+const snapshotListingPassCount = 180
+
 func getSnapshotObjectName(kept logstore.KeptSnapshot) string {
 	return path.Join(logstore.SnapshotsDirectory, kept.FileName())
 }
@@ -64,10 +67,16 @@ func (a *Archive) ReadSnapshot(ctx context.Context, firstIndex, endIndex uint64,
 }
 
 // UploadSnapshots uploads the store's kept snapshots that the archive lacks, so that a copy of the archive can be
-// replayed from any of them. It makes no request unless the store has a new one. It must not run concurrently with Synchronize.
+// replayed from any of them. Between two listings it makes no request unless the store has a new one. It must not run concurrently with Synchronize.
 func (a *Archiver) UploadSnapshots(ctx context.Context) error {
+	a.snapshotPassCount++
+	if a.snapshotPassCount%snapshotListingPassCount == 0 {
+		clear(a.archivedSnapshots)
+	}
 	current := a.store.ListSnapshots()
-	missing := slices.DeleteFunc(slices.Clone(current), func(kept logstore.KeptSnapshot) bool { return a.archivedSnapshots[kept.DigestIndex] })
+	missing := slices.DeleteFunc(slices.Clone(current), func(kept logstore.KeptSnapshot) bool {
+		return a.archivedSnapshots[kept.DigestIndex] || a.isPossiblyDeleted(kept.Time.Time())
+	})
 	if a.config.IsReadOnly || len(missing) == 0 {
 		return nil
 	}

@@ -53,13 +53,20 @@ func (a *Archive) putObject(ctx context.Context, name string, body io.Reader, si
 		options.SetMatchETagExcept("*")
 	}
 	_, err = a.client.CompleteMultipartUpload(ctx, a.bucket, key, uploadID, parts, options)
-	switch getStatus(err) {
-	case http.StatusPreconditionFailed:
+	switch {
+	case getStatus(err) == http.StatusPreconditionFailed:
 		return errObjectExists
-	case http.StatusNotImplemented: // the server has no conditional writes
+	case !canReplace && isConditionRefused(err):
 		_, err = a.client.CompleteMultipartUpload(ctx, a.bucket, key, uploadID, parts, minio.PutObjectOptions{})
 	}
 	return err
+}
+
+// isConditionRefused reports whether err may mean that the server has no conditional writes. Servers say so with the status 501
+// or 400, and with various codes. A request that has another fault fails again without its condition.
+func isConditionRefused(err error) bool {
+	status := getStatus(err)
+	return status == http.StatusNotImplemented || status == http.StatusBadRequest && IsRefusal(err)
 }
 
 func (a *Archive) putParts(ctx context.Context, key, uploadID string, body io.Reader, size int64) (parts []minio.CompletePart, err error) {

@@ -16,7 +16,8 @@ import (
 
 // racingBucket lists no object, as a bucket does while every member is still uploading.
 type racingBucket struct {
-	hasNoConditions bool
+	// conditionStatus, if set, refuses every conditional write.
+	conditionStatus int
 	onPart          func()
 
 	mutex         sync.Mutex
@@ -40,8 +41,9 @@ func (b *racingBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Query().Has("uploads"):
 		fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 	case r.URL.Query().Has("partNumber"):
-	case isConditional && b.hasNoConditions:
-		w.WriteHeader(http.StatusNotImplemented)
+	case isConditional && b.conditionStatus != 0:
+		w.WriteHeader(b.conditionStatus)
+		fmt.Fprint(w, "<Error><Code>NotImplemented</Code></Error>")
 	case isConditional && b.versionCounts[r.URL.Path] > 0:
 		w.WriteHeader(http.StatusPreconditionFailed)
 	default:
@@ -60,8 +62,8 @@ func (b *racingBucket) start(t *testing.T) (bucketURL string) {
 }
 
 func TestMembersThatShareABucketStoreOneCopy(t *testing.T) {
-	for hasNoConditions, expectedCount := range map[bool]int{false: 1, true: 2} {
-		bucket := &racingBucket{hasNoConditions: hasNoConditions}
+	for conditionStatus, expectedCount := range map[int]int{0: 1, http.StatusNotImplemented: 2, http.StatusBadRequest: 2} {
+		bucket := &racingBucket{conditionStatus: conditionStatus}
 		f := newFixture(t, bucket.start(t), 100)
 		for range 2 {
 			archiver := f.newArchiver(Config{})

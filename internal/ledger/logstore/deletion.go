@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sort"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -17,16 +17,20 @@ import (
 
 // A deletion has two steps, and each commits by replacing one file. SetMinIndex ends the store's
 // duty to hold earlier segments. DeleteExpired stores their Edge, and only then removes their files.
+// A legal hold can arrive at any moment, so each removal first asks CanDelete.
 
 const (
 	logStartName  = "log-start"
 	logStartMagic = "BWLR"
+	// deletionStepCount bounds the segments by which the start moves at once. Readers
+	// begin at the start, so they skip at most so many that an interrupted deletion has kept.
+	deletionStepCount = 16
 )
 
 // ErrDeleted is ErrUnavailable for data that has been deleted after the council's retention.
 var ErrDeleted = fmt.Errorf("the retention has ended: %w", segment.ErrUnavailable)
 
-// logStart says which part of the log a store must hold. It only moves forward.
+// logStart says which part of the log a store must hold. Its edge only moves forward.
 type logStart struct {
 	// minIndex is the first entry that must be kept. The segment that holds it is kept whole.
 	minIndex uint64
@@ -89,6 +93,18 @@ func (s *Store) storeLogStart(start logStart) error {
 	return nil
 }
 
+// SetDeletionLimit sets the function that returns the block time up to which data may be deleted
+// at the moment of the call, or 0. It is called on any goroutine. Without one, there is no limit.
+func (s *Store) SetDeletionLimit(getLimit func() certificate.Timestamp) {
+	s.deletionLimit.Store(&getLimit)
+}
+
+// CanDelete reports whether data whose last block has blockTime may be deleted now, here or in an archive.
+func (s *Store) CanDelete(blockTime certificate.Timestamp) bool {
+	getLimit := s.deletionLimit.Load()
+	return getLimit == nil || max(blockTime, 1) <= (*getLimit)()
+}
+
 // GetMinIndex returns the first entry that the store must keep.
 func (s *Store) GetMinIndex() uint64 { return s.view.Load().start.minIndex }
 
@@ -116,36 +132,99 @@ func (s *Store) HasSegmentBefore(minIndex uint64) bool {
 	return len(sealed) > 0 && sealed[0].End.LogSize <= minIndex
 }
 
+// FindFirstMissingIndex returns the first entry from the minimum index on that no segment holds.
+func (s *Store) FindFirstMissingIndex() (index uint64, found bool) {
+	current := s.view.Load()
+	missing := current.listMissing()
+	if len(missing) == 0 {
+		return 0, false
+	}
+	return max(missing[0].Start.LogSize, current.start.minIndex), true
+}
+
 // EdgeSource returns the untrusted Hashes of an Edge at logSize.
 type EdgeSource func(logSize uint64) ([]segment.Hash, error)
 
 // DeleteExpired removes the segments before the one that holds the minimum index. It does nothing while that one
-// is missing. If the start moves, it needs the Edge there from source, and an error leaves every file in place.
+// is missing. Each move of the start needs the Edge there from source, and an error leaves the later files in place.
+// Once CanDelete refuses, it stops, and lowers the minimum index so that the remaining segments are repaired as before.
 func (s *Store) DeleteExpired(ctx context.Context, source EdgeSource) error {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
-	current := s.view.Load()
-	first, isStored := current.findWritten(segment.NewIndexTarget(current.start.minIndex))
-	if !isStored || first.Start.BlockCount == 0 {
-		return nil
-	}
-	if first.Start != current.start.edge.Start {
-		edge, err := s.fetchEdge(ctx, first.Start, source)
-		if err == nil {
-			err = s.storeLogStart(logStart{current.start.minIndex, edge})
+	for isMoved := true; isMoved; {
+		if err := s.removeSegmentsBefore(s.GetStart()); err != nil {
+			return fmt.Errorf("delete the log before index %d: %w", s.GetStart().LogSize, err)
 		}
+		var err error
+		isMoved, err = s.advanceStart(ctx, source)
 		if err != nil {
-			return fmt.Errorf("keep the Merkle nodes before index %d: %w", first.Start.LogSize, err)
+			return err
 		}
 	}
-	if s.cleanedStart == first.Start && !s.HasSegmentBefore(first.Start.LogSize) {
+	return s.removeLeftoversBefore(s.GetStart())
+}
+
+// advanceStart moves the start one step towards the segment that holds the minimum index.
+func (s *Store) advanceStart(ctx context.Context, source EdgeSource) (isMoved bool, err error) {
+	current := s.view.Load()
+	start := current.start.edge.Start
+	first, isStored := current.findWritten(segment.NewIndexTarget(current.start.minIndex))
+	if !isStored || first.Start.BlockCount <= start.BlockCount {
+		return false, nil
+	}
+	adjacent := current.listAdjacentSegments(start, first.Start)
+	hasGap := len(adjacent) == 0 || adjacent[len(adjacent)-1].End != first.Start
+	targets := []segment.Position{first.Start}
+	if len(adjacent) > deletionStepCount && s.CanDelete(first.Start.Time) {
+		// The last target is the fallback, since a peer has only the edge of its own start.
+		targets = slices.Insert(targets, 0, adjacent[deletionStepCount].Start)
+	}
+	// The start passes a gap in any case, because proofs need the edge in place of the missing segments.
+	canAdvance := func() bool { return hasGap || s.CanDelete(first.Start.Time) }
+	if !canAdvance() {
+		return false, s.restoreMinIndex(current.start)
+	}
+	var edge Edge
+	for _, target := range targets {
+		if edge, err = s.fetchEdge(ctx, target, source); err == nil {
+			break
+		}
+	}
+	if !canAdvance() {
+		return false, s.restoreMinIndex(current.start)
+	}
+	if err == nil {
+		err = s.storeLogStart(logStart{current.start.minIndex, edge})
+	}
+	if err != nil {
+		return false, fmt.Errorf("keep the Merkle nodes before index %d: %w", first.Start.LogSize, err)
+	}
+	return true, nil
+}
+
+// restoreMinIndex lowers the minimum index to the start of the log.
+func (s *Store) restoreMinIndex(start logStart) error {
+	if start.minIndex == start.edge.Start.LogSize {
 		return nil
 	}
-	if err := s.removeFilesBefore(first.Start); err != nil {
-		return fmt.Errorf("delete the log before index %d: %w", first.Start.LogSize, err)
+	return s.storeLogStart(logStart{start.edge.Start.LogSize, start.edge})
+}
+
+// listAdjacentSegments returns the sealed segments from start up to end or to the first gap.
+func (v *view) listAdjacentSegments(start, end segment.Position) []SealedSegment {
+	offset := slices.IndexFunc(v.sealed, func(sealed SealedSegment) bool { return sealed.Start == start })
+	if offset < 0 {
+		return nil
 	}
-	s.cleanedStart = first.Start
-	return nil
+	count := 0
+	for _, sealed := range v.sealed[offset:] {
+		if sealed.Start != start || start == end {
+			break
+		}
+		start = sealed.End
+		count++
+	}
+	return v.sealed[offset : offset+count]
 }
 
 func (s *Store) fetchEdge(ctx context.Context, start segment.Position, source EdgeSource) (edge Edge, err error) {
@@ -163,49 +242,79 @@ func (s *Store) fetchEdge(ctx context.Context, start segment.Position, source Ed
 	return edge, edge.verify(&frame.Parent)
 }
 
-// removeFilesBefore goes by the directory's listing, so it also removes what an interrupted deletion or eviction has left.
-func (s *Store) removeFilesBefore(start segment.Position) error {
+// removeSegmentsBefore removes the sealed segments before start, oldest first, while CanDelete allows it.
+func (s *Store) removeSegmentsBefore(start segment.Position) error {
+	for removedCount := 0; ; removedCount++ {
+		isRemoved, err := s.removeOldestSegment(start)
+		if err != nil || !isRemoved {
+			if removedCount > 0 {
+				s.logger.Info("deleted log segments after their retention", "file_count", removedCount, "first_retained_index", start.LogSize)
+			}
+			return err
+		}
+	}
+}
+
+// removeOldestSegment asks CanDelete once it has restoreMutex, which a download can hold for minutes.
+func (s *Store) removeOldestSegment(start segment.Position) (isRemoved bool, err error) {
+	if !s.HasSegmentBefore(start.LogSize) || !s.CanDelete(s.ListSealed()[0].End.Time) {
+		return false, nil
+	}
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
-	s.forgetSegmentsBefore(start)
+	oldest := s.ListSealed()[0]
+	if oldest.End.BlockCount > start.BlockCount || !s.CanDelete(oldest.End.Time) {
+		return false, nil
+	}
+	s.forgetOldestSegment(oldest.SegmentRange)
+	s.cleanedStart = segment.Position{}
+	return true, s.removeIfPresent(s.getPath(segmentsDirectory, oldest.getLocalName()))
+}
+
+// removeLeftoversBefore goes by the directory's listing, so it removes what an interrupted deletion or eviction has left.
+func (s *Store) removeLeftoversBefore(start segment.Position) error {
+	if s.cleanedStart == start || !s.CanDelete(start.Time) {
+		return nil
+	}
+	s.restoreMutex.Lock()
+	defer s.restoreMutex.Unlock()
 	names, err := s.fileSystem.List(s.getPath(segmentsDirectory))
 	if err != nil {
 		return err
 	}
-	removedCount := 0
 	for _, name := range names {
-		segment, isSegment := segment.ParseRangeName(name, filepath.Ext(name))
-		if !isSegment || segment.End.BlockCount > start.BlockCount {
+		segmentRange, isSegment := segment.ParseRangeName(name, filepath.Ext(name))
+		if !isSegment || segmentRange.End.BlockCount > start.BlockCount {
 			continue
+		}
+		if _, isListed := s.view.Load().findSealed(segment.NewHeightTarget(segmentRange.Start.BlockCount)); isListed || !s.CanDelete(start.Time) {
+			return nil // the next call continues
 		}
 		if err := s.removeIfPresent(s.getPath(segmentsDirectory, name)); err != nil {
 			return err
 		}
-		removedCount++
 	}
-	if removedCount > 0 {
-		s.logger.Info("deleted log segments after their retention", "file_count", removedCount, "first_retained_index", start.LogSize)
+	if err := s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)); err != nil || !s.CanDelete(start.Time) {
+		return err
 	}
-	return errors.Join(s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)), s.removePartials(segment.SegmentRange{End: start}))
+	if err := s.removePartials(segment.SegmentRange{End: start}); err != nil {
+		return err
+	}
+	s.cleanedStart = start
+	return nil
 }
 
-// forgetSegmentsBefore takes renameMutex, so that no reader takes a removed file for damage.
-func (s *Store) forgetSegmentsBefore(start segment.Position) {
+// forgetOldestSegment takes renameMutex, so that no reader takes a removed file for damage.
+func (s *Store) forgetOldestSegment(oldest segment.SegmentRange) {
 	s.renameMutex.Lock()
 	defer s.renameMutex.Unlock()
-	var expired []SealedSegment
-	s.updateView(func(v *view) {
-		count := sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End.BlockCount > start.BlockCount })
-		expired, v.sealed = v.sealed[:count], v.sealed[count:]
-	})
+	s.updateView(func(v *view) { v.sealed = v.sealed[1:] })
 	s.verifiedCopies.mutex.Lock()
 	defer s.verifiedCopies.mutex.Unlock()
-	for _, segment := range expired {
-		s.clearDamage(segment.SegmentRange)
-		s.SetCopyFailed(segment.SegmentRange, false)
-		delete(s.verifiedCopies.byFirstHeight, segment.Start.BlockCount)
-		delete(s.stalledHeights, segment.Start.BlockCount)
-	}
+	s.clearDamage(oldest)
+	s.SetCopyFailed(oldest, false)
+	delete(s.verifiedCopies.byFirstHeight, oldest.Start.BlockCount)
+	delete(s.stalledHeights, oldest.Start.BlockCount)
 }
 
 // explainAbsence returns the error for a block that is below the tip and in no segment.

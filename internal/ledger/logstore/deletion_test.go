@@ -169,3 +169,51 @@ func TestDamagedSnapshotIsNeverReturnedAndCanBeReplaced(t *testing.T) {
 	require.NoError(t, store.PutSnapshot(kept, data))
 	require.Equal(t, "the snapshot", string(require.Value(store.ReadSnapshot(kept))), "state")
 }
+
+// The hold arrives before each check in turn, which includes those after a wait for the edge and for restoreMutex.
+func TestHoldStopsADeletionAtEveryStep(t *testing.T) {
+	t.Parallel()
+	const minIndex = 2400
+	f := newFixture(t, smallLayout, 6).grow(2600, 6)
+	filled := f.newFilledDisk()
+	for checkCount, isHeld := 0, true; isHeld; checkCount++ {
+		fileSystem := filled.Clone(1)
+		store, remainingCount, heldFileCount := f.open(fileSystem), checkCount, 0
+		isHeld = false
+		store.SetDeletionLimit(func() certificate.Timestamp {
+			if remainingCount--; remainingCount >= 0 {
+				return f.Tip.Time
+			}
+			if !isHeld {
+				isHeld, heldFileCount = true, len(listFiles(fileSystem, segment.Extension))
+			}
+			return 0
+		})
+		require.NoError(t, deleteBefore(store, minIndex, readOwnEdge(store)))
+		if !isHeld {
+			require.Equal(t, "whether each segment has had a check", checkCount >= minIndex>>smallLayout.SegmentBits, true)
+			break
+		}
+		require.NoError(t, store.DeleteExpired(t.Context(), readOwnEdge(store)))
+		require.Equal(t, "the number of files under the hold", len(listFiles(fileSystem, segment.Extension)), heldFileCount)
+		start := store.GetStart().LogSize
+		f.requireRetained(f.open(fileSystem), start)
+		hiddenCount := slices.IndexFunc(store.ListSealed(), func(sealed SealedSegment) bool { return sealed.End.LogSize > start })
+		if hiddenCount > deletionStepCount || store.HasSegmentBefore(store.GetMinIndex()) && hiddenCount == 0 {
+			t.Fatalf("%d kept segments precede the start %d, and the minimum index is %d", hiddenCount, start, store.GetMinIndex())
+		}
+		store.SetDeletionLimit(func() certificate.Timestamp { return f.Tip.Time })
+		require.NoError(t, deleteBefore(store, minIndex, readOwnEdge(store)))
+		require.Equal(t, "whether a segment outlasts the hold", store.HasSegmentBefore(minIndex), false)
+	}
+}
+
+func TestDeletionDoesNotFailTheCheckOfTheFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallLayout, 7).grow((openCheckCount+5)<<smallLayout.SegmentBits, 6)
+	store := f.open(f.newFilledDisk())
+	require.Equal(t, "whether files await their check", store.CountUncheckedEntries() > 0, true)
+	require.NoError(t, deleteBefore(store, 1000, readOwnEdge(store)))
+	require.NoError(t, store.CheckFiles(t.Context()))
+	require.Equal(t, "the unavailable entries", store.CountUnavailableEntries(), 0)
+}

@@ -55,7 +55,7 @@ func (s *Store) CountUncheckedEntries() (count uint64) {
 	return count
 }
 
-// checkFile returns nil if the file of segment has passed, or its damage is recorded.
+// checkFile returns nil if the file of segment has passed, its damage is recorded, or it has been deleted.
 func (s *Store) checkFile(segmentRange segment.SegmentRange) error {
 	reader := s.newCursor(context.Background())
 	defer reader.close()
@@ -63,7 +63,7 @@ func (s *Store) checkFile(segmentRange segment.SegmentRange) error {
 	if err == nil {
 		err = reader.reportDamage(reader.checkDataSize(last.EndOffset))
 	}
-	if err != nil && !errors.Is(err, segment.ErrDamaged) {
+	if err != nil && !errors.Is(err, segment.ErrDamaged) && !errors.Is(err, ErrDeleted) {
 		return fmt.Errorf("check segment %s: %w", segmentRange.FileName(), err)
 	}
 	return nil

@@ -174,18 +174,24 @@ func (s *Store) OpenSnapshot(kept KeptSnapshot) (disk.File, error) {
 	return s.fileSystem.OpenFile(s.getPath(SnapshotsDirectory, kept.FileName()), os.O_RDONLY)
 }
 
-// RemoveSnapshotsBefore removes the snapshots whose DigestIndex is below index, also the damaged ones.
+// RemoveSnapshotsBefore removes the snapshots whose DigestIndex is below index, also the damaged ones, while CanDelete allows it.
 func (s *Store) RemoveSnapshotsBefore(index uint64) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	expired, rest := s.ListSnapshots().Split(index)
+	expired, _ := s.ListSnapshots().Split(index)
 	if len(expired) == 0 {
 		return nil
 	}
-	s.updateView(func(v *view) { v.snapshots = rest })
 	names, err := s.fileSystem.List(s.getPath(SnapshotsDirectory))
+	for _, kept := range expired { // one whose file is missing must leave the list too
+		names = append(names, kept.FileName())
+	}
 	expired, _ = ParseSnapshotNames(names).Split(index)
 	for _, kept := range expired {
+		if !s.CanDelete(kept.Time) {
+			break
+		}
+		s.updateView(func(v *view) { _, v.snapshots = v.snapshots.Split(kept.DigestIndex + 1) })
 		err = errors.Join(err, s.removeIfPresent(s.getPath(SnapshotsDirectory, kept.FileName())))
 	}
 	return errors.Join(err, s.fileSystem.SyncDirectory(s.getPath(SnapshotsDirectory)))

@@ -46,6 +46,8 @@ type Store struct {
 	// assignment is nil until SetAssignment.
 	assignment   atomic.Pointer[Assignment]
 	verification verificationState
+	// deletionLimit is nil until SetDeletionLimit.
+	deletionLimit atomic.Pointer[func() certificate.Timestamp]
 	// uncheckedSegments await CheckFiles.
 	uncheckedSegments atomic.Pointer[[]segment.SegmentRange]
 	// isArchiveUnreachable is set by SetArchiveReachable.

@@ -42,6 +42,8 @@ const (
 	requestKeptSnapshot
 	// requestEdge returns the hashes of a logstore.Edge at the log size first.
 	requestEdge
+	// requestMinIndex returns the index of the first entry that the peer keeps.
+	requestMinIndex
 	requestKindLimit
 )
 

@@ -43,13 +43,23 @@ func (c *Client) FetchSnapshots(ctx context.Context) (fetchedCount int, err erro
 	return fetchedCount, nil
 }
 
-// selectRandomPeer returns nil in a council of one. Its timeouts are long, since nothing waits for the peer.
+// selectRandomPeer returns nil in a council of one.
 func (c *Client) selectRandomPeer() *peer {
-	members := slices.DeleteFunc(slices.Clone(c.ledger.Council().Membership().Members()), func(member certificate.Member) bool { return member.ID == c.config.Self })
-	if len(members) == 0 {
+	peers := c.listBackgroundPeers(c.ledger.Council().Membership())
+	if len(peers) == 0 {
 		return nil
 	}
-	return &peer{id: members[rand.IntN(len(members))].ID, config: &c.config, backoffExponent: maxBackoffExponent / 2}
+	return peers[rand.IntN(len(peers))]
+}
+
+// listBackgroundPeers returns the other members. Their timeouts are long, since nothing waits for them.
+func (c *Client) listBackgroundPeers(membership *certificate.Membership) (peers []*peer) {
+	for _, member := range membership.Members() {
+		if member.ID != c.config.Self {
+			peers = append(peers, &peer{id: member.ID, config: &c.config, backoffExponent: maxBackoffExponent / 2})
+		}
+	}
+	return peers
 }
 
 func (c *Client) listNeededSnapshots(ctx context.Context, source *peer) (needed []logstore.KeptSnapshot, _ error) {
@@ -80,8 +90,11 @@ func (c *Client) fetchKeptSnapshot(ctx context.Context, source *peer, kept logst
 	return c.ledger.PutKeptSnapshot(snapshot)
 }
 
-// DeleteExpired is Ledger.DeleteExpired, with one random member as the source of Merkle nodes.
+// DeleteExpired is Ledger.DeleteExpired, with one random member as the source of Merkle nodes. It calls adoptPeersMinIndex first.
 func (c *Client) DeleteExpired(ctx context.Context) error {
+	if err := c.adoptPeersMinIndex(ctx); err != nil {
+		return err
+	}
 	return c.ledger.DeleteExpired(ctx, func(logSize uint64) (hashes []segment.Hash, _ error) {
 		source := c.selectRandomPeer()
 		if source == nil {

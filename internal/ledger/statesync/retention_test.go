@@ -1,11 +1,16 @@
 package statesync
 
 import (
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"net"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -89,5 +94,63 @@ func TestFaultyPeerCannotMoveTheStartBeyondTheExpiry(t *testing.T) {
 		}
 		joinAfterDeletion(t, client)
 		h.CheckRetained(local, retainedIndex)
+	}
+}
+
+func TestMemberGivesUpOnlyTheEntriesThatItsPeersHaveDeleted(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]certificate.Change{
+		"a hold":             {Kind: certificate.ChangePlaceHold, LegalHold: "case"},
+		"a raised retention": {Kind: certificate.ChangeSetRetention, Value: 2557},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := ledgertest.NewHistory(t, 4)
+			retainedIndex := h.GrowUntilExpiry()
+			h.DeleteExpired(h.Source)
+			h.RunFor(70 * ledgertest.Day).Govern(change).RunFor(state.DeletionNotice + 8*ledgertest.Day).DeleteExpired(h.Source)
+			snapshots := h.Source.Store.ListSnapshots()
+			lastExpired, _ := snapshots.FindLastAt(h.Source.Machine.Directory().GetRetention().ExpiryTime)
+			require.Equal(t, "whether the peers keep expired entries", lastExpired.DigestIndex > retainedIndex, true)
+
+			// One peer is faulty, and claims that the log starts at the last expired snapshot.
+			n := newNetwork(t, h.Source)
+			n.behaviors[2] = func(stream net.Conn, r request, honest [][]byte) {
+				if r.kind == requestMinIndex {
+					honest = [][]byte{binary.BigEndian.AppendUint64(nil, lastExpired.DigestIndex)}
+				}
+				writeResponse(stream, honest)
+			}
+			joined := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+			client := n.newClient(joined)
+			require.NoError(t, client.CatchUp(newTestContext(t)))
+			source := client.selectRandomPeer()
+			defer source.closeStream()
+			for _, kept := range []logstore.KeptSnapshot{lastExpired, snapshots[len(snapshots)-1]} {
+				require.NoError(t, client.fetchKeptSnapshot(newTestContext(t), source, kept))
+			}
+			require.NoError(t, client.DeleteExpired(newTestContext(t)))
+			joinAfterDeletion(t, client)
+			h.CheckRetained(joined, retainedIndex)
+			require.Equal(t, "the start", joined.Store.GetStart(), h.Source.Store.GetStart())
+
+			// A disk that is older than the peers' start has no gap to wait for, and keeps its own segments.
+			returned := h.OpenPrefix(memdisk.New(1), 100, ledgertest.TestSnapshotLag)
+			oldest := returned.Store.ListSealed()[0]
+			client = n.newClient(returned)
+			require.NoError(t, errors.Join(client.CatchUp(newTestContext(t)), client.DeleteExpired(newTestContext(t))))
+			joinAfterDeletion(t, client)
+			require.Equal(t, "the gaps of the old disk", len(returned.Store.Gaps()), 0)
+			require.Equal(t, "the first segment of the old disk", returned.Store.ListSealed()[0], oldest)
+		})
+	}
+}
+
+func TestFaultyPeersCannotMoveTheSelectedMinIndex(t *testing.T) {
+	for _, test := range []struct {
+		claims   []uint64
+		expected uint64
+	}{{nil, 0}, {[]uint64{900}, 0}, {[]uint64{900, 500}, 500}, {[]uint64{0, 500}, 0}, {[]uint64{0, 500, 600}, 500}, {[]uint64{900, 500, 500}, 500}} {
+		require.Equal(t, fmt.Sprint("the selection of ", test.claims), selectMinIndex(test.claims, 1), test.expected)
 	}
 }

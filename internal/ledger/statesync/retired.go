@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 
@@ -83,9 +84,37 @@ func (c *Client) authenticateRetired(ctx context.Context, peers *peerSet, target
 	for chain.StartAt(c.ledger.Council(), target.Height); chain.next.Height > tip.Height && isNeeded(&chain.next); {
 		lastHeight := chain.next.Height
 		firstHeight := lastHeight + 1 - min(c.computeRangeLength(&tip, &chain.next), lastHeight-tip.Height)
-		if err := peers.tryPeers(ctx, func(source *peer) error { return chain.Extend(ctx, source, firstHeight) }); err != nil {
+		err := peers.tryPeers(ctx, func(source *peer) error {
+			if chain.next.Height < lastHeight {
+				return nil // a failed attempt has made progress, which may suffice
+			}
+			return c.extendWithinSegment(ctx, source, firstHeight)
+		})
+		if err != nil {
 			return fmt.Errorf("heights [%d, %d] of a retired membership: %w", firstHeight, lastHeight, err)
 		}
+	}
+	return nil
+}
+
+// extendWithinSegment extends c.retired towards firstHeight, and stops at the start of a segment.
+// The source may lack the previous one, and after a deletion every member does.
+func (c *Client) extendWithinSegment(ctx context.Context, source *peer, firstHeight uint64) error {
+	chain := &c.retired
+	last := chain.next
+	segmentHeight, err := source.FindSegment(ctx, last.Height)
+	if err != nil && !errors.Is(err, errUnavailable) { // the frames of a partial segment are served all the same
+		return err
+	}
+	if segmentHeight <= firstHeight {
+		return chain.Extend(ctx, source, firstHeight)
+	}
+	if err := chain.Extend(ctx, source, segmentHeight); err != nil {
+		return err
+	}
+	// Without this check a faulty source could serve one frame for each request.
+	if !c.ledger.Options().Store.Layout.StartsSegment(segment.PositionAfter(&chain.next), segment.PositionAfter(&last)) {
+		return fmt.Errorf("height %d does not start the segment of height %d", segmentHeight, last.Height)
 	}
 	return nil
 }

@@ -166,3 +166,33 @@ func TestLeaderOrderIsEqualAfterSnapshotStart(t *testing.T) {
 		})
 	}
 }
+
+// The peers have only the segment that holds the membership change, as after a deletion on a quiet council.
+func TestSnapshotStartNeedsNoSegmentBeforeThatOfAMembershipChange(t *testing.T) {
+	t.Parallel()
+	for _, blockCount := range []int{3, 8, 13} {
+		h := ledgertest.NewHistory(t, 4).Grow(300)
+		for sealedCount := len(h.Source.Store.ListSealed()); len(h.Source.Store.ListSealed()) == sealedCount; {
+			h.Grow(7)
+		}
+		firstHeight := h.Source.Store.ListSealed()[len(h.Source.Store.ListSealed())-1].End.BlockCount
+		for range 100 { // so that the state needs no earlier entry
+			h.CommitBlock()
+		}
+		h.Grow(blockCount).RotateKeys(4).Grow(1)
+		require.Equal(t, "the segment of the tip", require.Value(h.Source.Store.FindSegment(t.Context(), h.Chain.Tip.Height)), firstHeight)
+		n := newNetwork(t, h.Source)
+		for id := range certificate.MemberID(4) {
+			n.behaviors[id] = func(stream net.Conn, r request, honest [][]byte) {
+				if r.kind == requestFrames && r.first < firstHeight {
+					_ = writeChunk(stream, chunkUnavailable, nil)
+					return
+				}
+				writeResponse(stream, honest)
+			}
+		}
+		local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+		require.NoError(t, n.newClient(local).CatchUp(newTestContext(t)))
+		h.CheckState(local)
+	}
+}

@@ -100,6 +100,8 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 		return s.writeKeptSnapshot(ctx, r.first, output)
 	case requestEdge:
 		return s.writeEdge(ctx, r.first, output)
+	case requestMinIndex:
+		return writeChunk(output, chunkData, binary.BigEndian.AppendUint64(nil, store.GetMinIndex()))
 	default:
 		stored, err := s.ledger.ReadSnapshot()
 		if err != nil {
