@@ -99,13 +99,25 @@ func chainPrevious(changes certificate.ChangeSet) certificate.ChangeSet {
 			key.kind = certificate.ChangePutPrincipal
 		}
 		if earlier := written[key]; earlier != nil {
-			change.Previous = earlier
+			change.Previous = keepPrivileges(*earlier, change)
 		}
 		if change.Kind.ReplacesValue() {
 			written[key] = getResult(change)
 		}
 	}
 	return chained
+}
+
+// keepPrivileges returns earlier, the result of a change of the same subject, with the roles and the grants that
+// it does not hold and that Current.fillMissing has put in change.Previous. The marks of change depend on them.
+func keepPrivileges(earlier certificate.Previous, change *certificate.Change) *certificate.Previous {
+	if change.Previous != nil && needsCurrentRoles(change) {
+		earlier.Grants = change.Previous.Grants
+		if change.Kind == certificate.ChangeSetPeriod {
+			earlier.Roles = change.Previous.Roles
+		}
+	}
+	return &earlier
 }
 
 // getResult returns the value that a change of a kind that replaces one leaves.

@@ -37,6 +37,11 @@ func (r Reader) RollBack(ctx context.Context, current *Current, first *client.Re
 	}
 }
 
+// RollBackPrincipals is RollBack for principals, which it modifies.
+func (r Reader) RollBackPrincipals(ctx context.Context, principals map[string]client.Principal, first *client.Result) error {
+	return r.RollBack(ctx, &Current{principals: principals, resources: map[string]client.Resource{}}, first)
+}
+
 // undoChange restores the fields that Complete reads.
 func (c *Current) undoChange(change certificate.Change) {
 	existed := change.Previous != nil && change.Previous.Exists

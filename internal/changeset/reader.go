@@ -3,6 +3,7 @@ package changeset
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -171,6 +172,17 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 	return change, isUnchanged(&change)
 }
 
+// CheckPrevious fails if a change has a Previous that is not the current value. A command sets it for a
+// change that it has computed from an earlier read, and that would undo what was written since.
+func (c *Current) CheckPrevious(changes certificate.ChangeSet) error {
+	for _, change := range changes {
+		if completed, _ := c.Complete(change); change.Previous != nil && !change.Previous.Equal(completed.Previous) {
+			return fmt.Errorf("another proposal changed %q while this command ran; run it again", change.Name)
+		}
+	}
+	return nil
+}
+
 // RequireReview returns effective, which holds those of changes that are not redundant. If only suspensions remain, it adds
 // one unchanged row, since they would take effect without review, and a truncated roster could suspend everybody.
 func (c *Current) RequireReview(effective, changes certificate.ChangeSet) certificate.ChangeSet {
@@ -191,7 +203,7 @@ func (c *Current) DescribeRevoked(changes certificate.ChangeSet) []string {
 	var omissions []policy.Problem
 	for _, change := range changes {
 		principal, exists := c.principals[change.Name]
-		if !exists || !c.OmitsRevoked || change.Kind != certificate.ChangePutPrincipal {
+		if !exists || !c.OmitsRevoked || change.Kind != certificate.ChangePutPrincipal && change.Kind != certificate.ChangeSetGrants {
 			continue
 		}
 		isListedAndRevoked := func(held client.RegisteredKey) bool {

@@ -107,15 +107,22 @@ func mayHaveHeldRole(previous *certificate.Previous, role string) bool {
 	return previous != nil && (&client.Principal{Roles: previous.Roles, Grants: previous.Grants}).MayHoldRole(role)
 }
 
+// GetPreviousTerms returns the value of principal that a certificate.ChangeSetPeriod or a certificate.ChangeSetGrants replaces.
+// principal is the zero value if it is not registered.
+func GetPreviousTerms(kind certificate.ChangeKind, principal *client.Principal) *certificate.Previous {
+	previous := &certificate.Previous{Exists: principal.Name != ""}
+	if kind == certificate.ChangeSetPeriod {
+		previous.Period = principal.Period
+	} else {
+		previous.Grants = slices.Clone(principal.Grants)
+	}
+	return previous
+}
+
 // completeTerms is Complete for a certificate.ChangeSetPeriod or a certificate.ChangeSetGrants.
 func (c *Current) completeTerms(change certificate.Change) (completed certificate.Change, isRedundant bool) {
-	principal, exists := c.principals[change.Name]
-	change.Previous = &certificate.Previous{Exists: exists}
-	if change.Kind == certificate.ChangeSetPeriod {
-		change.Previous.Period = principal.Period
-	} else {
-		change.Previous.Grants = principal.Grants
-	}
+	principal := c.principals[change.Name]
+	change.Previous = GetPreviousTerms(change.Kind, &principal)
 	isUnchanged := change.Period == change.Previous.Period && slices.Equal(certificate.SortGrants(change.Grants), change.Previous.Grants)
 	return change, isUnchanged || c.OmitsRevoked && principal.Status == client.PrincipalRevoked
 }

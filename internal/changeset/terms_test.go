@@ -38,12 +38,25 @@ func TestDiffMarksPrivilegesThatAGrantOrAPeriodGives(t *testing.T) {
 		{certificate.Change{Kind: certificate.ChangeResume}, GainResume},
 	} {
 		test.change.Name = "ann"
-		var actual GainKind
-		for _, gain := range NewDiff(current.fillMissing(certificate.ChangeSet{test.change}), nil).Gains {
-			actual += gain.Kind
+		// An unchanged value of the same principal must not hide the mark.
+		unchanged := certificate.ChangeSet{{Kind: certificate.ChangePutPrincipal, Name: "ann"}, {Kind: certificate.ChangeSetPeriod, Name: "ann", Period: period}}
+		for _, changes := range []certificate.ChangeSet{{test.change}, append(unchanged, test.change)} {
+			var actual GainKind
+			for _, gain := range NewDiff(current.fillMissing(changes), nil).Gains {
+				actual += gain.Kind
+			}
+			if actual != test.expected {
+				t.Errorf("%s has the gain %q as change %d, expected %q", FormatChange(&test.change), actual, len(changes), test.expected)
+			}
 		}
-		if actual != test.expected {
-			t.Errorf("%s has the gain %q, expected %q", FormatChange(&test.change), actual, test.expected)
-		}
+	}
+}
+
+func TestSecondPeriodOfAnAdministratorIsMarked(t *testing.T) {
+	period := certificate.Period{ExpiresAt: 20}
+	current := Current{principals: map[string]client.Principal{"ann": {Name: "ann", Roles: []string{"admin"}, Period: period}}}
+	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPeriod, Name: "ann", Period: period}, {Kind: certificate.ChangeSetPeriod, Name: "ann"}}
+	if text := NewDiff(current.fillMissing(changes), nil).Text; !strings.Contains(text, "NEW PERIOD FOR admin") {
+		t.Errorf("the diff is %q, expected a mark", text)
 	}
 }

@@ -46,45 +46,6 @@ func newSetPolicyCommand() *cobra.Command {
 	})
 }
 
-func newImportCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "import FILE...",
-		Short: "Create or update principals and resources from CSV files",
-		Long: `A principal file has the columns principal and roles, and may have public_key; a resource
-file has the column resource. Every other column is an attribute, whose header may end in :int,
-:bool, :list or :string. Names that are in no file stay as they are, unless --suspend-missing applies.
-A row replaces all attributes, so its file needs a column for each that the policy reads.
-Unchanged rows, revoked principals and revoked keys are left out. If nothing remains,
-it proposes nothing and exits 0.
-
-The optional columns starts_at and expires_at hold a principal's period, in RFC 3339.
-A rota has the columns principal, role, starts_at and expires_at, and a row for each
-shift. From its first shift of a role on, it replaces its principals' grants of that role.`,
-		Args: cobra.MinimumNArgs(1),
-	}
-	var endsOtherGrants bool
-	command.Flags().BoolVar(&endsOtherGrants, "end-other-grants", false, "with a rota, also end the grants of its roles to principals who are not in it")
-	flags := proposalFlags{omitsRevoked: true}
-	var leaverRoles []string
-	command.Flags().StringSliceVar(&leaverRoles, "suspend-missing", nil, "also suspend each holder of this `role` who is in no file (repeatable)")
-	return flags.completeResourceCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
-		policyText, err := s.fetchPolicy()
-		if err != nil {
-			return nil, err
-		}
-		flags.imported, err = roster.Read(policyText, paths...)
-		if err != nil {
-			return nil, err
-		}
-		grants, err := s.mergeRota(flags.imported, endsOtherGrants)
-		if err != nil {
-			return nil, err
-		}
-		suspensions, err := s.listLeaverSuspensions(flags.imported.Changes, leaverRoles)
-		return slices.Concat(flags.imported.Changes, grants, suspensions), err
-	})
-}
-
 func newPutPrincipalCommand() *cobra.Command {
 	var roles, keyPaths []string
 	var attributes recordFlags

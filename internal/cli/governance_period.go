@@ -1,15 +1,14 @@
 package cli
 
 import (
-	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
@@ -103,7 +102,8 @@ func (s *session) updatePrincipalPeriod(name string, update periodUpdate) (certi
 		return nil, err
 	}
 	period, err := update.applyTo(principal.Period)
-	return certificate.ChangeSet{{Kind: certificate.ChangeSetPeriod, Name: name, Period: period}}, err
+	previous := changeset.GetPreviousTerms(certificate.ChangeSetPeriod, &principal)
+	return certificate.ChangeSet{{Kind: certificate.ChangeSetPeriod, Name: name, Period: period, Previous: previous}}, err
 }
 
 // updateKeyPeriods returns the changes that apply update to each of principalKeys, which may be new.
@@ -165,6 +165,7 @@ func (s *session) putPrincipalWithPeriods(put certificate.Change, keyPaths []str
 		if err != nil {
 			return nil, err
 		}
+		grants.Previous = changeset.GetPreviousTerms(grants.Kind, &principal)
 		grants.Grants = slices.DeleteFunc(principal.Grants, func(grant certificate.RoleGrant) bool { return slices.Contains(put.Roles, grant.Role) })
 	}
 	var permanentRoles []string
@@ -214,41 +215,4 @@ func newSetPeriodCommand() *cobra.Command {
 		}
 		return s.updateKeyFilePeriods(arguments[0], references, nil, updates[""])
 	})
-}
-
-// mergeRota returns the changes that apply the rota of imported. Unless endsOtherGrants,
-// it warns of the principals who are in no rota file and keep one of its roles.
-func (s *session) mergeRota(imported *roster.Roster, endsOtherGrants bool) (certificate.ChangeSet, error) {
-	if len(imported.Rota) == 0 {
-		if endsOtherGrants {
-			return nil, newUsageError("--end-other-grants needs a rota, which is a file with the columns principal, role, starts_at and expires_at")
-		}
-		return nil, nil
-	}
-	principals, err := s.listPrincipals(nil)
-	if err != nil && !isReadDenied(err) {
-		return nil, err
-	}
-	current := map[string][]certificate.RoleGrant{}
-	for _, principal := range principals {
-		if principal.Status != client.PrincipalRevoked {
-			current[principal.Name] = principal.Grants
-		}
-	}
-	// A whole number of days keeps the changes of a retry the same.
-	const day = 24 * time.Hour
-	changes, others, err := imported.Rota.Merge(current, certificate.TimestampOf(s.client.Now().Truncate(day).Add(-day)))
-	if endsOtherGrants {
-		return append(changes, others...), err
-	}
-	if len(others) > 0 {
-		const maxNameCount = 10
-		var names []string
-		for _, change := range others[:min(len(others), maxNameCount)] {
-			names = append(names, change.Name)
-		}
-		fmt.Fprintf(s.command.ErrOrStderr(), "warning: %d principals who are not in the rota keep a grant of one of its roles, among them %s; --end-other-grants ends those grants\n",
-			len(others), strings.Join(names, ", "))
-	}
-	return changes, err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,7 +24,7 @@ func (f *proposalFlags) completeChanges(s *session, changes certificate.ChangeSe
 	}
 	current, err := s.newChangeSetReader().FetchCurrent(changes)
 	if isReadDenied(err) {
-		return changes, false, nil // the council logs the denial of the governance request
+		return removePrevious(changes), false, nil // the council logs the denial of the governance request
 	} else if err != nil {
 		return nil, false, s.explainError(err)
 	}
@@ -40,6 +41,9 @@ func (f *proposalFlags) completeChanges(s *session, changes certificate.ChangeSe
 	if logged != nil {
 		changes, err = s.completeRetry(f.id, current, changes, logged)
 		return changes, true, err
+	}
+	if err := current.CheckPrevious(changes); err != nil {
+		return nil, false, fmt.Errorf("this command did not submit the proposal: %w", err)
 	}
 	changes, err = s.completeNewChanges(f.id, current, changes)
 	return f.appendWaivers(changes, current.Settings.Rules), false, err
@@ -118,11 +122,20 @@ func attachPrevious(current *changeset.Current, changes certificate.ChangeSet) (
 func (s *session) rollBackState(current *changeset.Current, id certificate.RequestID) error {
 	ctx, cancel := s.newContext()
 	defer cancel()
-	_, history, err := s.client.GetWithHistory(ctx, s.signer, s.signer.Principal(), id)
+	first, err := s.fetchFirstEntry(ctx, id)
 	if err != nil {
 		return err
 	}
-	return s.newChangeSetReader().RollBack(ctx, current, history.Entries[0])
+	return s.newChangeSetReader().RollBack(ctx, current, first)
+}
+
+// fetchFirstEntry returns the entry that first logged the signer's request id.
+func (s *session) fetchFirstEntry(ctx context.Context, id certificate.RequestID) (*client.Result, error) {
+	_, history, err := s.client.GetWithHistory(ctx, s.signer, s.signer.Principal(), id)
+	if err != nil {
+		return nil, err
+	}
+	return history.Entries[0], nil
 }
 
 // rollBackToUploads sets current to the state in which the signer first uploaded a part of request id, if it has.

@@ -2,15 +2,17 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
-// listLeaverSuspensions returns a suspension of each principal that holds one of roles and has no row in imported.
+// listLeaverSuspensions returns a suspension of each principal that holds one of roles, now or by a later grant, and has no row in imported.
 // It includes those that are suspended already, so that a retry names the same principals.
-func (s *session) listLeaverSuspensions(imported certificate.ChangeSet, roles []string) (suspensions certificate.ChangeSet, _ error) {
+func listLeaverSuspensions(imported certificate.ChangeSet, registry *roster.Registry, roles []string) (suspensions certificate.ChangeSet, _ error) {
 	if len(roles) == 0 {
 		return nil, nil
 	}
@@ -28,11 +30,12 @@ func (s *session) listLeaverSuspensions(imported certificate.ChangeSet, roles []
 			return nil, fmt.Errorf("no row has the role %.80q, so --suspend-missing would suspend all who hold it; check the files and the role's spelling", role)
 		}
 	}
-	principals, err := s.listPrincipals(nil)
-	for _, principal := range principals {
+	for _, name := range slices.Sorted(maps.Keys(registry.Principals)) {
+		principal := registry.Principals[name]
+		principal.Grants = slices.DeleteFunc(slices.Clone(principal.Grants), func(grant certificate.RoleGrant) bool { return grant.Period.HasExpired(registry.Time) })
 		if principal.Status != client.PrincipalRevoked && !hasRow[principal.Name] && slices.ContainsFunc(roles, principal.MayHoldRole) {
 			suspensions = append(suspensions, certificate.Change{Kind: certificate.ChangeSuspend, Name: principal.Name})
 		}
 	}
-	return suspensions, err
+	return suspensions, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -19,9 +20,20 @@ var (
 // roleColumn, instead of rolesColumn, makes a file a rota.
 const roleColumn = "role"
 
+const monthNames = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)\.?`
+
+var (
+	// datePattern matches a cell that is a date, in any order of its fields, or starts with one.
+	datePattern = regexp.MustCompile(`(?i)^(?:[a-z]+,? )?(?:` +
+		`\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?(?:\d\d){1,2}|\d{8}T\d{4,6}Z?|` +
+		`\d\d?(?:st|nd|rd|th|\.)?[- ]?` + monthNames + `(?:[-, ]*(?:\d\d){1,2})?|` + monthNames + ` \d\d?(?:st|nd|rd|th)?,? \d{4})(?:$|[T, ]|[+-]\d\d:)`)
+	// boundHeaderPattern matches a header that names a bound, whatever its cells hold.
+	boundHeaderPattern = regexp.MustCompile(`expir|^starts?_?at$|^valid_?(?:from|until|to)$|^(?:start|end)_?(?:date|time)$`)
+)
+
 // ParseTime parses the bound of a period. It needs an offset, since a wrong guess of the time zone would move the bound by hours.
 func ParseTime(text string) (certificate.Timestamp, error) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00"} {
+	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02 15:04:05Z0700"} {
 		if parsed, err := time.Parse(layout, text); err == nil && parsed.Unix() > 0 {
 			return certificate.TimestampOf(parsed), nil
 		}
@@ -47,13 +59,41 @@ func parseBound(period *certificate.Period, column column, cell string) (err err
 	return err
 }
 
-// checkRotaHeader refuses any other column, which a rota could only ignore.
+// checkPeriodCells refuses a row that parseRow accepts, if access could start or end at another time than its author expects.
+func (t *table) checkPeriodCells(cells []string) error {
+	if t.kind == certificate.ChangePutResource {
+		return nil
+	}
+	for i, c := range t.columns[:t.namedColumnCount] {
+		isAttribute := c.valueType == "" && !c.isBound() && !slices.Contains([]string{principalColumn, rolesColumn, publicKeyColumn}, c.name)
+		switch cell := cells[i]; {
+		case t.kind == certificate.ChangeSetGrants:
+			if c.isBound() && cell == "" {
+				return fmt.Errorf("column %s is empty, as under a merged cell; every shift needs a start and an expiry", c.name)
+			}
+		case cell == "" || !isAttribute:
+		case datePattern.MatchString(cell) || boundHeaderPattern.MatchString(c.name):
+			return fmt.Errorf("column %s: %.40q would become an attribute, which starts and ends no access; name the column %s or %s, or end its header in :string",
+				c.name, cell, startColumn.name, expiryColumn.name)
+		case c.name == roleColumn && t.hasPeriod():
+			return fmt.Errorf("column %s: %.40q would become an attribute, and the period that of the principal; remove the column %s to make the file a rota, or end this header in :string",
+				c.name, cell, rolesColumn)
+		}
+	}
+	return nil
+}
+
+// checkRotaHeader requires both bounds, and refuses any other column, which a rota could only ignore.
 func (t *table) checkRotaHeader() error {
 	for _, c := range t.columns {
 		if c.name != "" && c.name != principalColumn && c.name != roleColumn && !c.isBound() {
 			return fmt.Errorf("a file with the column %s is a rota, which has only %s, %[1]s, %[3]s and %[4]s; remove the column %[5]s, or rename %[1]s to %[6]s to replace permanent roles",
 				roleColumn, principalColumn, startColumn.name, expiryColumn.name, c.name, rolesColumn)
 		}
+	}
+	if !slices.Contains(t.columns, startColumn) || !slices.Contains(t.columns, expiryColumn) {
+		return fmt.Errorf("a file with the column %s is a rota, which needs both %s and %s; add the other, or rename %[1]s to %[4]s to set each principal's roles and period",
+			roleColumn, startColumn.name, expiryColumn.name, rolesColumn)
 	}
 	return nil
 }
@@ -64,7 +104,7 @@ func convertToGrants(row *certificate.Change) error {
 		return fmt.Errorf("column %s is empty", roleColumn)
 	}
 	if row.Period == (certificate.Period{}) {
-		return fmt.Errorf("a grant needs %s or %s; a permanent role belongs in a file with the column %s", startColumn.name, expiryColumn.name, rolesColumn)
+		return fmt.Errorf("a shift needs %s and %s; a permanent role belongs in a file with the column %s", startColumn.name, expiryColumn.name, rolesColumn)
 	}
 	for _, role := range row.Roles {
 		row.Grants = append(row.Grants, certificate.RoleGrant{Role: role, Period: row.Period})

@@ -14,8 +14,13 @@ import (
 // policyRolePattern matches a role in an entity, and the list of an @reviewers annotation.
 var policyRolePattern = regexp.MustCompile(`Role\s*::\s*"([^"]*)"|@reviewers\s*\(\s*"([^"]*)"`)
 
-// roleSpellings holds, by its lower-case form, each accepted spelling of a role.
+// roleSpellings holds, by foldRole, each accepted spelling of a role.
 type roleSpellings map[string][]string
+
+// foldRole returns the same text for spellings of a role that a reader could take for one.
+func foldRole(role string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimRight(role, "."), "_", "-"))
+}
 
 // newRoleSpellings returns the built-in roles and those that policyText names.
 func newRoleSpellings(policyText string) roleSpellings {
@@ -25,19 +30,19 @@ func newRoleSpellings(policyText string) roleSpellings {
 	}
 	spellings := roleSpellings{}
 	for _, role := range roles {
-		spellings[strings.ToLower(role)] = append(spellings[strings.ToLower(role)], role)
+		spellings[foldRole(role)] = append(spellings[foldRole(role)], role)
 	}
 	return spellings
 }
 
-// addRoles refuses a role that differs only in case from a known one, and records the others.
+// addRoles refuses a role that differs only in case or punctuation from a known one, and records the others.
 func (s roleSpellings) addRoles(roles []string) error {
 	for _, role := range roles {
-		switch known := s[strings.ToLower(role)]; {
+		switch known := s[foldRole(role)]; {
 		case len(known) == 0:
-			s[strings.ToLower(role)] = []string{role}
+			s[foldRole(role)] = []string{role}
 		case !slices.Contains(known, role):
-			return fmt.Errorf("column %s: role %q differs from the role %q only in case, and would be another role", rolesColumn, role, known[0])
+			return fmt.Errorf("column %s: role %q differs from the role %q only in case or punctuation, and would be another role", rolesColumn, role, known[0])
 		}
 	}
 	return nil

@@ -31,6 +31,14 @@ type Roster struct {
 	Rota    Rota
 	// columns has those of the file of each row.
 	columns map[rowKey][]column
+	rows    []sourceRow
+}
+
+// sourceRow is a parsed row, with its period, and the file that has it.
+type sourceRow struct {
+	change   certificate.Change
+	location string
+	columns  []column
 }
 
 type rowKey struct {
@@ -51,10 +59,13 @@ func (r *Roster) ListMissingColumns(change *certificate.Change) (attributes []st
 	return attributes
 }
 
-// Load returns the Changes of Read, and its Rota for principals without grants.
+// Load returns the Changes of Read, and its Rota for principals without grants. It applies Check without a registry.
 func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
 	roster, err := Read(policyText, paths...)
 	if err != nil {
+		return nil, err
+	}
+	if err := roster.Check(nil); err != nil {
 		return nil, err
 	}
 	grants, _, err := roster.Rota.Merge(nil, 0)
@@ -76,16 +87,16 @@ func Read(policyText string, paths ...string) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes))}
-	for i, change := range changes {
-		roster.columns[rowKey{change.Kind, change.Name}] = parser.columns[i]
+	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes)), parser.rows}
+	for _, row := range parser.rows {
+		roster.columns[rowKey{row.change.Kind, row.change.Name}] = row.columns
 	}
 	return roster, nil
 }
 
 type parser struct {
 	changes   certificate.ChangeSet
-	columns   [][]column // those of the file of each change
+	rows      []sourceRow
 	periods   certificate.ChangeSet
 	grants    Rota
 	errs      []error
@@ -94,13 +105,18 @@ type parser struct {
 }
 
 func (p *parser) finish() (certificate.ChangeSet, error) {
-	if extraCount := len(p.errs) - maxErrorCount; extraCount > 0 {
-		p.errs = append(p.errs[:maxErrorCount], fmt.Errorf("and %d more rows with errors", extraCount))
-	}
 	if len(p.errs) > 0 {
-		return nil, errors.Join(p.errs...)
+		return nil, joinRowErrors(p.errs)
 	}
 	return p.changes, nil
+}
+
+// joinRowErrors is errors.Join for the first maxErrorCount of errs.
+func joinRowErrors(errs []error) error {
+	if extraCount := len(errs) - maxErrorCount; extraCount > 0 {
+		errs = append(errs[:maxErrorCount], fmt.Errorf("and %d more rows with errors", extraCount))
+	}
+	return errors.Join(errs...)
 }
 
 func (p *parser) parseFile(name string, data []byte) {
@@ -113,7 +129,7 @@ func (p *parser) parseFile(name string, data []byte) {
 		location := fmt.Sprintf("%s line %d", name, row.line)
 		change, err := table.parseRow(row.cells)
 		if err == nil {
-			err = p.roles.addRoles(change.Roles)
+			err = cmp.Or(p.roles.addRoles(change.Roles), table.checkPeriodCells(row.cells))
 		}
 		isRota := table.kind == certificate.ChangeSetGrants
 		if err == nil && !isRota {
@@ -122,9 +138,10 @@ func (p *parser) parseFile(name string, data []byte) {
 		if err != nil {
 			p.errs = append(p.errs, fmt.Errorf("%s: %w", location, err))
 		}
+		p.rows = append(p.rows, sourceRow{change, location, table.columns})
 		change = p.addTerms(table, change)
 		if !isRota {
-			p.changes, p.columns = append(p.changes, change), append(p.columns, table.columns)
+			p.changes = append(p.changes, change)
 		}
 	}
 }
