@@ -77,7 +77,7 @@ func (c *Core) receiveBundle(sender *peer, bundle *wire.Bundle) {
 	now := c.getNow()
 	for i := range votes {
 		c.getPeer(votes[i].Signer).recordOwnStatement(&votes[i])
-		c.evidence.ObserveVerified(now, &votes[i])
+		c.evidence.ObserveBundledVote(now, &votes[i])
 		c.addStatement(round, sender, &votes[i], true)
 	}
 }

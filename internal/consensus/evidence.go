@@ -27,7 +27,11 @@ func (c *Core) observeMessage(sender *peer, message wire.Message) {
 	now := c.getNow()
 	observe := func(statements ...certificate.SignedStatement) {
 		for i := range statements {
-			c.evidence.Observe(now, sender.id, &statements[i])
+			if c.isCurrentVote(&statements[i]) {
+				c.evidence.ObserveCurrentVote(now, sender.id, &statements[i])
+			} else {
+				c.evidence.Observe(now, sender.id, &statements[i])
+			}
 		}
 	}
 	switch message := message.(type) {
@@ -46,8 +50,17 @@ func (c *Core) observeMessage(sender *peer, message wire.Message) {
 	case *wire.Cosignature:
 		observe(message.SignedStatement)
 	case *wire.Gossip:
-		c.evidence.ObserveGossip(now, sender.id, message.Statements)
+		if message.IsOverflow {
+			c.evidence.ObserveOverflow(now, sender.id, message.Statements)
+		} else {
+			c.evidence.ObserveGossip(now, sender.id, message.Statements)
+		}
 	}
+}
+
+// isCurrentVote reports whether statement is a vote in this member's view and window of heights.
+func (c *Core) isCurrentVote(statement *certificate.SignedStatement) bool {
+	return isVote(statement.Kind) && statement.Epoch == c.epoch.number && statement.View == c.view.number && c.admitRound(statement) != nil
 }
 
 func (c *Core) refreshConvictions() {

@@ -96,4 +96,7 @@ func (c *Core) replayMessage() {
 	next := c.replayQueue[0]
 	c.replayQueue[0], c.replayQueue = deferredMessage{}, c.replayQueue[1:]
 	c.dispatch(next.sender, next.message)
+	if next.sender.id != c.self && !c.isSuspended {
+		c.observeMessage(next.sender, next.message) // its votes may be current now
+	}
 }

@@ -7,7 +7,11 @@ import (
 )
 
 func classifyMessage(message wire.Message) transport.Class {
-	switch message.(type) {
+	switch message := message.(type) {
+	case *wire.Gossip:
+		if message.IsOverflow {
+			return transport.Blocks
+		}
 	case *wire.Blocks:
 		return transport.Blocks
 	case *wire.Forward, *wire.Batch:

@@ -1,10 +1,15 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
+
+// maxOverflowFrameCount is the number of votes in one frame, which stays below largeFrameSize.
+const maxOverflowFrameCount = 256
 
 // FinishQCLookup reports the result of Host.StartQCLookup. qc is nil if none is stored.
 func (r *Replica) FinishQCLookup(qc *certificate.QC) { r.core.Evidence().FinishLookup(qc) }
@@ -14,6 +19,9 @@ func (r *Replica) flushGossip() {
 	detector := r.core.Evidence()
 	if statements := detector.TakeGossip(r.now); len(statements) > 0 {
 		r.host.Broadcast(&wire.Gossip{Statements: statements})
+	}
+	for votes := range slices.Chunk(detector.TakeOverflow(r.now), maxOverflowFrameCount) {
+		r.host.Broadcast(&wire.Gossip{Statements: votes, IsOverflow: true})
 	}
 	if height, found := detector.TakeLookup(); found {
 		r.host.StartQCLookup(height)

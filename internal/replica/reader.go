@@ -13,6 +13,9 @@ const (
 	largeFrameSize = 32 << 10
 	// minReadPause is the shortest pause in reading, and the one after a frame that does not decode.
 	minReadPause = 100 * time.Millisecond
+	// penaltyPauseInterval is the least time between two pauses for a penalty. The frames of an ignored
+	// peer must still be read, or its conflicting votes would wait behind its flood for minutes.
+	penaltyPauseInterval = 8 * peers.PenaltyDuration
 )
 
 const (
@@ -67,16 +70,21 @@ type Limiter struct {
 	budget byteBudget
 	// nextReportAt is when a flood may next be reported.
 	nextReportAt time.Duration
+	// nextPenaltyPauseAt is when a penalty may next pause the reading.
+	nextPenaltyPauseAt time.Duration
 }
 
 // FinishFrame follows each frame of size bytes. message is nil if the frame does not decode. It sleeps
-// through the peer's penalty, reports a flood, and returns the further pause before the next read.
+// through the start of the peer's penalty, reports a flood, and returns the further pause before the next read.
 func (l *Limiter) FinishFrame(reader Reader, message wire.Message, size int) (pause time.Duration) {
 	if message == nil {
 		return minReadPause
 	}
 	if reader.IsPenalized() {
-		reader.Sleep(peers.PenaltyDuration)
+		if reader.Now() >= l.nextPenaltyPauseAt {
+			reader.Sleep(peers.PenaltyDuration)
+			l.nextPenaltyPauseAt = reader.Now() + penaltyPauseInterval
+		}
 		reader.ClearPenalty()
 	}
 	now := reader.Now()

@@ -139,3 +139,48 @@ func TestNothingIsGossipedWithoutAFault(t *testing.T) {
 	stop()
 	s.runFor(4 * time.Second)
 }
+
+// The member keeps its backlog full at every peer, and votes for a false block at every height. It signs one true vote.
+func TestSplitVotesAreLoggedDuringTheSignersFlood(t *testing.T) {
+	e := startEquivocation(t, 7)
+	honest, decoyHeight := slices.Concat(e.halves[0], e.halves[1]), uint64(0)
+	fillBacklog := func(decoyCount int) {
+		var decoys []certificate.SignedStatement
+		for range decoyCount {
+			decoyHeight++
+			decoys = append(decoys, e.adversary.sign(e.byzantine, certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, View: 1 << 40, Height: decoyHeight}))
+		}
+		e.sendVotes(honest, decoys...)
+	}
+	fillBacklog(wire.MaxStatementCount)
+	height := e.checker.getTip().Height
+	for step := range 30 {
+		e.runFor(50 * time.Millisecond)
+		fillBacklog(16)
+		for ; height < e.checker.getTip().Height; height++ {
+			e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
+		}
+		if step == 20 {
+			e.require(len(e.checker.convicted) == 0, "no conviction for the decoys")
+			e.sendVotes(e.halves[0], e.signCommitVote(height-1, 0))
+		}
+	}
+	e.requireConviction()
+}
+
+// Each forged vote renews the member's penalty, and its conflicting votes follow them on the same connection.
+func TestSplitVotesAreLoggedBehindTheSignersForgeries(t *testing.T) {
+	e := startEquivocation(t, 7)
+	honest := slices.Concat(e.halves[0], e.halves[1])
+	for range 1000 {
+		forged := e.signCommitVote(e.checker.getTip().Height, 0)
+		forged.Height, forged.Signer = forged.Height+10, 1
+		e.sendVotes(honest, forged)
+		e.runFor(time.Millisecond)
+	}
+	e.require(honest[0].process.replica.IsIgnoring(e.byzantine.id), "a penalty")
+	height := e.checker.getTip().Height
+	e.sendVotes(e.halves[0], e.signCommitVote(height, 0))
+	e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
+	e.requireConviction()
+}

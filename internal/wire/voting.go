@@ -37,12 +37,18 @@ func (m *Bundle) read(input *cryptobyte.String) bool { return m.Read(input) }
 // Gossip carries other members' statements that may be half of an equivocation.
 type Gossip struct {
 	Statements []certificate.SignedStatement
+	// IsOverflow marks votes that exceed the limit on gossip. The receiver compares them, and retains none.
+	IsOverflow bool
 }
 
-func (*Gossip) messageType() messageType            { return typeGossip }
-func (m *Gossip) write(builder *cryptobyte.Builder) { writeStatements(builder, m.Statements) }
+func (*Gossip) messageType() messageType { return typeGossip }
+func (m *Gossip) write(builder *cryptobyte.Builder) {
+	writeStatements(builder, m.Statements)
+	codec.AddBool(builder, m.IsOverflow)
+}
+
 func (m *Gossip) read(input *cryptobyte.String) bool {
-	return readStatements(input, &m.Statements, MaxStatementCount)
+	return readStatements(input, &m.Statements, MaxStatementCount) && codec.ReadBool(input, &m.IsOverflow)
 }
 
 // QC carries a prepare or commit QC.

@@ -14,8 +14,11 @@ const (
 	// maxBacklog bounds the unsettled statements of one sender. An honest member has
 	// at most 64 votes in flight.
 	maxBacklog = 512
-	// forgeryCost is the number of tokens that an invalid signature costs its source.
+	// forgeryCost is the number of tokens that a retained statement with an invalid signature costs its source.
 	forgeryCost = 32
+	// A sender's statements are verified on arrival while it has sent at most forgeryRate invalid ones a second, after a burst of forgeryBurst.
+	forgeryRate  = 4
+	forgeryBurst = 16
 	// maxExpectedCount bounds the remembered hashes: three a block, for over 10 s of blocks.
 	maxExpectedCount = 8192
 )
@@ -28,12 +31,20 @@ type member struct {
 	// hasLoggedRollback reports evidence in the log that a rollback may explain.
 	hasLoggedRollback bool
 	proof             *certificate.Evidence
-	// limiter pays for the statements that the member forwards for other signers,
-	// and for verifications that its own statements cause.
-	limiter *rate.Limiter
+	// gossipLimiter pays for retaining the member's gossip, and forwardLimiter for the statements
+	// of other signers in its other messages. Both allow the gossip of an honest member, with twice the burst for network delays.
+	gossipLimiter, forwardLimiter *rate.Limiter
+	// forgeryLimiter pays for the invalid signatures that are found on arrival. It never has a debt.
+	forgeryLimiter *rate.Limiter
+	// lateVoteLimiter pays for sampleLateVote.
+	lateVoteLimiter *rate.Limiter
 	// queue awaits settlement or gossip, and lookups a stored QC. Both count as backlog.
 	queue, lookups []record
+	// refused is nil until the full backlog has refused one of the member's own statements.
+	refused *simplelru.LRU[slot, certificate.SignedStatement]
 }
+
+func (m *member) hasFullBacklog() bool { return len(m.queue)+len(m.lookups) >= maxBacklog }
 
 // Detector compares the statements that one member receives. It belongs to one goroutine.
 type Detector struct {
@@ -50,16 +61,25 @@ type Detector struct {
 	committedHeight uint64
 
 	gossip gossipState
-	pins   pinState
+	// overflow is in order of arrival.
+	overflow []overflowVote
+	pins     pinState
 }
 
 // New returns the detector of member self. It ignores all statements until SetMembership.
 func New(councilID certificate.Hash, self certificate.MemberID, verify certificate.VerifyFunc) *Detector {
 	expected, _ := simplelru.NewLRU[slot, certificate.Hash](maxExpectedCount, nil) // fails only for a size below 1
-	return &Detector{
+	d := &Detector{
 		councilID: councilID, self: self, verify: verify, store: newStore(), expected: expected,
 		gossip: gossipState{limiter: rate.NewLimiter(gossipRate, gossipBurst)},
 	}
+	for id := range d.members {
+		d.members[id].gossipLimiter = rate.NewLimiter(gossipRate, 2*gossipBurst)
+		d.members[id].forwardLimiter = rate.NewLimiter(gossipRate, 2*gossipBurst)
+		d.members[id].forgeryLimiter = rate.NewLimiter(forgeryRate, forgeryBurst)
+		d.members[id].lateVoteLimiter = rate.NewLimiter(lateVoteRate, lateVoteRate)
+	}
+	return d
 }
 
 func convertToTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
@@ -82,6 +102,7 @@ func (d *Detector) SetMembership(membership *certificate.Membership, log Log) {
 		if state.key != current.SigningKey {
 			d.store.discardReplacedKey(current.ID)
 			d.discardPinned(current.ID)
+			state.refused = nil
 		}
 		state.key, state.isMember, state.isConvicted = current.SigningKey, true, log.IsConvicted(current.SigningKey)
 		state.hasLoggedRollback = log.FindRollbackEvidence(state.key) != nil
@@ -106,13 +127,30 @@ type origin int
 
 const (
 	originGossip origin = iota
+	// originOverflow is gossip that is compared, and not retained.
+	originOverflow
 	originMessage
+	// originCurrentVote is originMessage for a vote in the member's view and window of heights.
+	originCurrentVote
+	// originBundle and originVerified have a verified signature.
+	originBundle
 	originVerified
 )
 
 // Observe takes an unverified statement that sender sent outside gossip.
 func (d *Detector) Observe(now time.Duration, sender certificate.MemberID, statement *certificate.SignedStatement) {
 	d.observe(now, sender, statement, originMessage)
+}
+
+// ObserveCurrentVote is Observe for a vote in this member's view and window of heights.
+// A signer has only two such slots for each block, so a full backlog does not refuse it.
+func (d *Detector) ObserveCurrentVote(now time.Duration, sender certificate.MemberID, vote *certificate.SignedStatement) {
+	d.observe(now, sender, vote, originCurrentVote)
+}
+
+// ObserveBundledVote is ObserveCurrentVote for a vote that the member has verified from a bundle.
+func (d *Detector) ObserveBundledVote(now time.Duration, vote *certificate.SignedStatement) {
+	d.observe(now, vote.Signer, vote, originBundle)
 }
 
 // ObserveGossip takes the unverified statements of a gossip message.
@@ -127,7 +165,7 @@ func (d *Detector) ObserveGossip(now time.Duration, sender certificate.MemberID,
 }
 
 // ObserveVerified takes a statement that the member has verified and acts on.
-// It is never refused, so the protocol must bound the number of such statements.
+// It is always queued, so the protocol must keep the rate of unsettled ones below that of the gossip.
 func (d *Detector) ObserveVerified(now time.Duration, statement *certificate.SignedStatement) {
 	d.observe(now, statement.Signer, statement, originVerified)
 }
@@ -167,51 +205,98 @@ func (d *Detector) observe(now time.Duration, sender certificate.MemberID, state
 	if statement.Kind == certificate.KindWatermark || statement.Kind == certificate.KindRejoin || !d.isWatched(statement.Signer, statement.Kind) {
 		return record{}, false
 	}
-	isPaid := from == originVerified
-	pay := func() bool {
-		isPaid = isPaid || d.getLimiter(sender).AllowN(convertToTime(now), 1)
-		return isPaid
-	}
-	held, found := d.store.findInSlot(now, statement)
-	if statement.Signer != sender && (!found || held.getSigned() != *statement) && !pay() {
+	arrived := arrival{statement, sender, from >= originBundle}
+	held, found, mayRetain := d.compareWithStore(now, &arrived)
+	if !mayRetain || d.compareWithRefused(now, &arrived) {
 		return record{}, false
 	}
-	for ; found && held.getSigned() != *statement; held, found = d.store.findInSlot(now, statement) {
-		// The source of a record has paid for its verification, so a forged vote of an honest member costs that member nothing.
-		if other := held.getSignature(); !other.isVerified && other.source == sender && !pay() {
-			return record{}, false
-		}
-		if !d.verifyRecord(now, held) {
-			continue
-		}
-		if !certificate.Conflicts(&held.statement, &statement.Statement) {
-			break // another signature of the statement, or a cosignature of the same root at another time
-		}
-		if pay() && !d.accuse(held.getSigned(), *statement) {
-			d.chargeForgery(now, sender)
-		}
-		return record{}, false
-	}
-
-	state := &d.members[sender]
-	mustQueue := from == originVerified || from == originMessage && len(state.queue)+len(state.lookups) < maxBacklog
+	state, isOwn := &d.members[sender], statement.Signer == sender
+	mustQueue := from == originVerified || from >= originMessage && !state.hasFullBacklog()
+	isOverflow := !mustQueue && isOwn && (from >= originCurrentVote || !found && d.sampleLateVote(now, statement))
 	if !found {
-		if !mustQueue && from != originGossip {
+		switch {
+		case from == originOverflow:
+			return record{}, false
+		case from == originGossip:
+			mayRetain = state.gossipLimiter.AllowN(convertToTime(now), 1)
+		case !isOwn:
+			mayRetain = mustQueue && state.forwardLimiter.AllowN(convertToTime(now), 1)
+		case isOverflow:
+			mayRetain = d.verifyArrival(now, &arrived)
+		default:
+			mayRetain = mustQueue
+		}
+		if !mayRetain {
+			if isOwn {
+				state.recordRefused(statement)
+			}
 			return record{}, false
 		}
 		held = d.store.add(now, sender, statement)
 	}
 	signature := held.getSignature()
-	signature.isVerified = signature.isVerified || from == originVerified
+	signature.isVerified = signature.isVerified || arrived.isVerified
 	if mustQueue && !signature.isQueued {
 		signature.isQueued = true
 		state.queue = append(state.queue, held)
 		d.recordQueued(held)
+	} else if isOverflow && !signature.isQueued {
+		signature.isQueued = true
+		d.overflow = append(d.overflow, overflowVote{held, now})
 	}
 	if !found && statement.Kind == certificate.KindViewChange {
 		d.checkViewChange(now, held)
 	}
 	return held, true
+}
+
+// arrival is the statement that observe handles.
+type arrival struct {
+	*certificate.SignedStatement
+	sender     certificate.MemberID
+	isVerified bool
+}
+
+// compareWithStore accuses the signer if the store has a conflicting statement. Otherwise it returns the record
+// that arrived repeats, if there is one. mayRetain is false if arrived is part of a proof, or may be a forgery.
+func (d *Detector) compareWithStore(now time.Duration, arrived *arrival) (held record, found, mayRetain bool) {
+	for {
+		held, found = d.store.findInSlot(now, arrived.SignedStatement)
+		if !found || held.getSigned() == *arrived.SignedStatement {
+			return held, found, true
+		}
+		// The source of a record has paid for its verification. A sender that replaces its own forgeries pays for each.
+		if other := held.getSignature(); !other.isVerified && other.source == arrived.sender && !d.verifyArrival(now, arrived) {
+			return record{}, false, false
+		}
+		if !d.verifyRecord(now, held) {
+			continue
+		}
+		if !certificate.Conflicts(&held.statement, &arrived.Statement) {
+			return held, true, true // another signature of the statement, or a cosignature of the same root at another time
+		}
+		if !d.verifyArrival(now, arrived) || d.accuse(held.getSigned(), *arrived.SignedStatement) {
+			return record{}, false, false
+		}
+		d.store.discard(held) // verified with a key that has since been replaced
+	}
+}
+
+// mayVerify reports whether the invalid signatures of sender are within forgeryRate.
+func (d *Detector) mayVerify(now time.Duration, sender certificate.MemberID) bool {
+	return d.members[sender].forgeryLimiter.TokensAt(convertToTime(now)) >= 1
+}
+
+// verifyArrival verifies a statement once, if mayVerify holds for its sender.
+func (d *Detector) verifyArrival(now time.Duration, arrived *arrival) bool {
+	if arrived.isVerified || !d.mayVerify(now, arrived.sender) {
+		return arrived.isVerified
+	}
+	arrived.isVerified = d.verify([]certificate.SignatureCheck{d.getCheck(*arrived.SignedStatement)})[0]
+	if !arrived.isVerified {
+		d.members[arrived.sender].forgeryLimiter.AllowN(convertToTime(now), 1)
+	}
+	return arrived.isVerified
 }
 
 // checkViewChange compares a view change with one commit vote that its lock hides,
@@ -227,23 +312,11 @@ func (d *Detector) checkViewChange(now time.Duration, viewChange record) bool {
 	return found
 }
 
-// getLimiter allows the gossip of an honest member, with twice the burst for network delays.
-func (d *Detector) getLimiter(id certificate.MemberID) *rate.Limiter {
-	if d.members[id].limiter == nil {
-		d.members[id].limiter = rate.NewLimiter(gossipRate, 2*gossipBurst)
-	}
-	return d.members[id].limiter
-}
-
-func (d *Detector) chargeForgery(now time.Duration, source certificate.MemberID) {
-	d.getLimiter(source).ReserveN(convertToTime(now), forgeryCost)
-}
-
 func (d *Detector) getCheck(statement certificate.SignedStatement) certificate.SignatureCheck {
 	return statement.SignatureCheck(d.councilID, d.members[statement.Signer].key)
 }
 
-// verifyRecord verifies a record once. It discards an invalid one and charges its source.
+// verifyRecord verifies a record once. It discards an invalid one, and retains fewer of other signers from its source.
 func (d *Detector) verifyRecord(now time.Duration, held record) bool {
 	signature := held.getSignature()
 	if !signature.isVerified {
@@ -251,7 +324,8 @@ func (d *Detector) verifyRecord(now time.Duration, held record) bool {
 	}
 	if !signature.isVerified {
 		d.store.discard(held)
-		d.chargeForgery(now, signature.source)
+		d.members[signature.source].gossipLimiter.ReserveN(convertToTime(now), forgeryCost)
+		d.members[signature.source].forwardLimiter.ReserveN(convertToTime(now), forgeryCost)
 	}
 	return signature.isVerified
 }

@@ -61,6 +61,9 @@ func (n *network) runFor(duration time.Duration) {
 			statements := detector.TakeGossip(n.now)
 			n.gossipCount += len(statements)
 			n.detectors[1-id].ObserveGossip(n.now, certificate.MemberID(id), statements)
+			votes := detector.TakeOverflow(n.now)
+			n.gossipCount += len(votes)
+			n.detectors[1-id].ObserveOverflow(n.now, certificate.MemberID(id), votes)
 		}
 	}
 }

@@ -10,13 +10,14 @@
 // Invariants:
 //
 //  1. A statement is accepted first-hand if the member has verified it in order to
-//     act on it, or if its sender has fewer than maxBacklog unsettled ones waiting.
-//     Every accepted statement settles or is broadcast, whatever else arrives.
+//     act on it, if its sender has fewer than maxBacklog unsettled ones waiting, or if
+//     it is its sender's vote for a current round. Every accepted statement settles
+//     or is broadcast, whatever else arrives.
 //  2. Gossip is compared and retained, but not broadcast again, unless it comes
 //     from its signer.
 //  3. A signature is verified only before it is broadcast, or when it meets a
-//     different one. Each verification is paid for beforehand, by a position in
-//     the sender's backlog or by a token of the sender's limiter.
+//     different one. Each verification is paid for by a position in the sender's backlog,
+//     by a slot of a current round or by a token of the sender's limiters, or it convicts.
 //  4. The detector never decides what consensus receives, so it cannot delay a vote.
 //  5. An unsettled statement that had an effect on the member is pinned: the caller
 //     stores it, and only MaxPinnedCount later ones of that kind evict it.

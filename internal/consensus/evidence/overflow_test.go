@@ -1,0 +1,144 @@
+package evidence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// fillBacklogs fills the backlog of each Byzantine member at both honest ones, with decoys for a distant epoch.
+func (n *network) fillBacklogs() {
+	for recipient, detector := range n.detectors {
+		for id := certificate.MemberID(firstByzantineID); id < 31; id++ {
+			for sequence := 0; !detector.members[id].hasFullBacklog() && detector.isWatched(id, certificate.KindCommit); sequence++ {
+				n.send(recipient, id, makeDecoy(int(n.now)+sequence))
+			}
+		}
+	}
+}
+
+func TestPairIsFoundAfterItsSignersForgeries(t *testing.T) {
+	n := newNetwork(t)
+	for sequence := range maxBacklog {
+		n.detectors[0].Observe(n.now, 30, &certificate.SignedStatement{Statement: makeDecoy(sequence), Signer: 30})
+	}
+	n.runFor(settleTimeout + time.Second)
+	require.Equal(t, "whether decoys were verified", n.verifiedCount >= gossipBurst, true)
+	vote, _ := n.commit(5)
+	n.send(0, 30, vote)
+	n.send(0, 30, alterHash(vote))
+	n.requireAccused(t, 30)
+}
+
+func TestPairAtOneMemberIsFoundDespiteFullBacklog(t *testing.T) {
+	for name := range listConflictingPairs(newNetwork(t)) {
+		if name == "hidden commit vote" { // its statements have different slots
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			pair := listConflictingPairs(n)[name]
+			n.fillBacklogs()
+			n.send(0, 30, pair[0])
+			for sequence := range maxRefusedCount - 1 {
+				n.send(0, 30, makeDecoy(maxBacklog+sequence))
+			}
+			n.requireAccused(t)
+			n.send(0, 30, pair[1])
+			n.requireAccused(t, 30)
+		})
+	}
+}
+
+// Ten members vote for a false block in every round, which is twice the limit on gossip. One of them signs a single pair.
+func TestSplitPairIsFoundAmongFalseVotesForEveryRound(t *testing.T) {
+	observers := map[string]func(n *network, recipient int, vote *certificate.SignedStatement){
+		"message": func(n *network, recipient int, vote *certificate.SignedStatement) {
+			n.detectors[recipient].ObserveCurrentVote(n.now, vote.Signer, vote)
+		},
+		"bundle": func(n *network, recipient int, vote *certificate.SignedStatement) {
+			n.detectors[recipient].ObserveBundledVote(n.now, vote)
+		},
+	}
+	for name, observe := range observers {
+		for _, isOtherHalfTrue := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				const pairHeight = 100
+				n := newNetwork(t)
+				var otherHalf certificate.Statement
+				for height := uint64(1); height <= pairHeight+uint64(settleTimeout/passInterval)+2; height++ {
+					vote, _ := n.commit(height)
+					n.fillBacklogs()
+					for id := certificate.MemberID(firstByzantineID); id < 31; id++ {
+						observe(n, 0, n.sign(id, alterHash(vote)))
+					}
+					switch height {
+					case pairHeight:
+						if otherHalf = vote; !isOtherHalfTrue {
+							otherHalf.Hash[1] ^= 1
+						}
+					case pairHeight + uint64(time.Second/passInterval):
+						n.requireAccused(t)
+						observe(n, 1, n.sign(30, otherHalf))
+					}
+					n.runFor(passInterval)
+				}
+				n.requireAccused(t, 30)
+				require.Equal(t, "whether the backlog is bounded", len(n.detectors[0].members[29].queue) <= maxBacklog, true)
+			})
+		}
+	}
+}
+
+func TestLateSplitPairIsFoundDespiteFullBacklog(t *testing.T) {
+	n := newNetwork(t)
+	vote, _ := n.commit(5)
+	n.fillBacklogs()
+	n.send(0, 30, alterHash(vote))
+	n.send(1, 30, vote)
+	n.runFor(settleTimeout + 2*passInterval)
+	n.requireAccused(t, 30)
+}
+
+func TestForwardedVotesDoNotUseUpTheGossipOfTheirRelay(t *testing.T) {
+	n := newNetwork(t)
+	for sequence := range 2 * gossipBurst {
+		n.detectors[1].Observe(n.now, 0, n.sign(29, makeDecoy(sequence)))
+	}
+	vote, _ := n.commit(5)
+	n.send(0, 30, alterHash(vote))
+	n.runFor(passInterval)
+	n.send(1, 30, vote)
+	n.requireAccused(t, 30)
+}
+
+func TestForgeriesBesideAFullBacklogCostBoundedVerification(t *testing.T) {
+	floods := map[string]func(n *network, sequence int){
+		"current votes": func(n *network, sequence int) {
+			n.detectors[0].ObserveCurrentVote(n.now, 30, &certificate.SignedStatement{Statement: makeDecoy(-2 - sequence), Signer: 30})
+		},
+		"overflow against a refused vote": func(n *network, _ int) {
+			n.send(0, 30, makeDecoy(-1))
+			n.detectors[0].ObserveOverflow(n.now, 29, []certificate.SignedStatement{{Statement: alterHash(makeDecoy(-1)), Signer: 30}})
+		},
+		"a valid vote against a refused forgery": func(n *network, _ int) {
+			n.detectors[0].Observe(n.now, 30, &certificate.SignedStatement{Statement: alterHash(makeDecoy(-1)), Signer: 30})
+			n.detectors[0].ObserveOverflow(n.now, 29, []certificate.SignedStatement{*n.sign(30, makeDecoy(-1))})
+		},
+	}
+	for name, flood := range floods {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			n.fillBacklogs()
+			for sequence := range 10000 {
+				flood(n, sequence)
+			}
+			if n.verifiedCount < forgeryBurst || n.verifiedCount > 2*forgeryBurst {
+				t.Errorf("%d signatures verified, expected %d to %d", n.verifiedCount, forgeryBurst, 2*forgeryBurst)
+			}
+			n.requireAccused(t)
+		})
+	}
+}

@@ -1,0 +1,23 @@
+# Evidence while the signer floods
+
+**Problem.** Gossip is limited to 128 statements a second, and a Byzantine member can sign far more. Any rule that picks what to gossip lets it hide one pair among decoys that look the same.
+It [did so](bugs/consensus/flood-hides-equivocation.md) with decoys for a distant view, and with false votes for real heights.
+
+**Decision.** Votes for the current view and window of heights are a class that the protocol bounds: two slots a block for each signer. When a backlog is full, they are verified, kept, and broadcast after 2 s outside the limit.
+Receivers compare them and keep none, so the flood cannot use up the tokens on which the 60 s of ordinary gossip rest.
+
+| Option | Verdict |
+|---|---|
+| A second backlog for current votes, served first | False votes for every height fill it too: ten members at 100 blocks a second sign 2,000 a second. |
+| Gossip a random sample | A single pair is found with a probability of about 6%. It is kept only for votes that are read after their round, 16 a second. |
+| Send a bitmap or salted digests in place of the votes | A fifth of the bytes, but it needs a request and a reply, and the votes must still be verified first, or forgeries use up the replies. |
+| Receivers keep the overflow | It would cover a half that comes over 2 s later. One faulty gossiper could then fill 62 slots a block with forgeries, about 260 MB. |
+| Penalize the source of an invalid decoy | It made the member deaf to the very votes that it should compare. |
+
+**Cost**, by arithmetic. Nothing without a full backlog. Ten members that vote falsely for every one of 100 blocks a second make each honest member verify 2,000 more signatures a second, send each peer 230 KB/s, and keep about 85 MB.
+An ignored peer is now read at the ordinary limit, as a flooder without forgeries always was.
+
+**Wrong guess.** I expected the changes to the detector to be enough for the scenario `incident`. Its test still missed the conviction in 2 of 6 runs, until the reader stopped pausing after every frame of an ignored peer.
+
+**What remains.** A signer with a full backlog can still hide a pair that it splits between members, if the pair is for no current round, or if its true vote comes over 2 s after the false one.
+It can also hide a pair just behind 16 invalid signatures, since only a verification tells the two apart. The first is the limit of any gossip, and the last that of any verifier. No QC has the hidden vote in these cases.
