@@ -13,6 +13,7 @@ const (
 	EventMemberRollback Event = "member.rollback"
 	// EventPrincipalSuspended is a suspension of principals or keys by one
 	// administrator. One that needs reviewers ends in EventReviewDecided.
+	// FindEvent reads no change set, so it also returns this for the other immediate change, ChangePlaceHold.
 	EventPrincipalSuspended Event = "principal.suspended"
 )
 
@@ -28,7 +29,7 @@ func FindEvent(encodedEntry []byte) Event {
 		return EventReviewDecided
 	case summary.Outcome == OutcomePending:
 		return EventReviewWaiting
-	case summary.RequestKind == RequestGovernance && summary.Outcome == OutcomeAccepted: // no other change is immediate
+	case summary.RequestKind == RequestGovernance && summary.Outcome == OutcomeAccepted:
 		return EventPrincipalSuspended
 	case summary.BreakGlass && summary.Outcome == OutcomeApproved:
 		return EventBreakGlassUsed

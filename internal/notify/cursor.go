@@ -36,6 +36,8 @@ type cursor struct {
 	KeyOwners map[string]string `json:"key_owners,omitempty"`
 	// PostedExpiries are the IDs of the warnings that have been delivered, until their expiry.
 	PostedExpiries []string `json:"posted_expiries,omitempty"`
+	// Deadlines maps the index of each posted use of break-glass to its deadline, until it is known to be in time or is posted as overdue.
+	Deadlines map[uint64]time.Time `json:"acknowledgment_deadlines,omitempty"`
 	// OverdueIndexes are the uses of break-glass that have been posted as overdue, until they are acknowledged.
 	OverdueIndexes []uint64 `json:"overdue_indexes,omitempty"`
 
@@ -107,6 +109,8 @@ func (n *Notifier) checkCursorInLog(ctx context.Context, position *cursor) error
 	}
 	return fmt.Errorf("cursor %s has next_index %d, beyond the log's %d entries, and would skip events; lower it", position.path, position.NextIndex, logSize)
 }
+
+func (c *cursor) isAuditor() bool { return slices.Contains(c.Roles, certificate.RoleAuditor) }
 
 func (c *cursor) save() error {
 	c.savedAt = time.Now()

@@ -20,6 +20,8 @@ const (
 	maxQuotedLength = 300
 	// eventNotifierStopped is a type of message that no entry records.
 	eventNotifierStopped certificate.Event = "notifier.stopped"
+	// eventHoldPlaced replaces certificate.EventPrincipalSuspended for a change that places legal holds.
+	eventHoldPlaced certificate.Event = "hold.placed"
 )
 
 // message is the body of a webhook. It has no certificate, since that of an approval lets its holder act.
@@ -64,6 +66,7 @@ type messageData struct {
 	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
 	AcknowledgeBy time.Time                 `json:"acknowledge_by,omitzero"`
 	Suspensions   []suspension              `json:"suspensions,omitzero"`
+	LegalHolds    []string                  `json:"legal_holds,omitzero"`
 
 	// KeyChanges has the keys that a small proposal, such as one of the help desk, adds or revokes, so that a receiver can tell their owners.
 	KeyChanges []keyChange `json:"key_changes,omitzero"`
@@ -85,13 +88,26 @@ type suspension struct {
 	Fingerprints []string `json:"keys,omitzero"`
 }
 
-// listSuspensions returns those of a governance request that holds its change set, which is one of at most certificate.PartSize.
-func listSuspensions(request *certificate.Request) (suspensions []suspension) {
+// listInlineChanges returns those of a governance request that holds its change set, which is one of at most certificate.PartSize.
+func listInlineChanges(request *certificate.Request) certificate.ChangeSet {
 	if request.Kind != certificate.RequestGovernance || len(request.Parts) > 0 {
 		return nil
 	}
 	changes, _ := certificate.ParseChangeSet(request.Payload) // the council has parsed it
-	for _, change := range changes {
+	return changes
+}
+
+func listPlacedHolds(request *certificate.Request) (names []string) {
+	for _, change := range listInlineChanges(request) {
+		if change.Kind == certificate.ChangePlaceHold {
+			names = append(names, change.LegalHold)
+		}
+	}
+	return names
+}
+
+func listSuspensions(request *certificate.Request) (suspensions []suspension) {
+	for _, change := range listInlineChanges(request) {
 		if change.Kind == certificate.ChangeSuspend {
 			item := suspension{Principal: change.Name}
 			for _, key := range change.Keys {
@@ -131,7 +147,7 @@ func (m message) summarize() *message {
 	}
 	data := &m.Data
 	data.Resources, data.Context, data.Justification, data.Reviewers, data.Suspensions = nil, certificate.Context{}, "", nil, nil
-	data.KeyChanges, data.IsSummary = nil, true
+	data.KeyChanges, data.LegalHolds, data.IsSummary = nil, nil, true
 	return &m
 }
 
@@ -178,7 +194,10 @@ func newMessage(councilID certificate.Hash, event *client.Result) *message {
 		data.AcknowledgeBy = entry.GetAcknowledgmentDeadline().Time().UTC()
 	}
 	data.NotBefore, data.Suspensions = request.GetWindowStart(), listSuspensions(request)
-	data.KeyChanges = listKeyChanges(request)
+	data.KeyChanges, data.LegalHolds = listKeyChanges(request), listPlacedHolds(request)
+	if m.Type == certificate.EventPrincipalSuspended && len(data.LegalHolds) > 0 { // an immediate change does only one of the two
+		m.Type = eventHoldPlaced
+	}
 	m.Text = describeRequestEvent(m.Type, entry, data)
 	return m
 }
@@ -191,6 +210,8 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, dat
 		title = "Review waiting"
 	case certificate.EventPrincipalSuspended:
 		title = "Suspension without review"
+	case eventHoldPlaced:
+		title = "Legal hold placed"
 	case certificate.EventBreakGlassUsed:
 		title = "Break-glass used"
 	case eventBreakGlassOverdue:
@@ -217,6 +238,7 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, dat
 		addLine("Not before", request.GetWindowStart().Format(time.RFC3339))
 	}
 	addLine("Suspends", formatSuspensions(data.Suspensions))
+	addLine("Legal holds", strings.Join(data.LegalHolds, ", "))
 	for _, change := range data.KeyChanges {
 		addLine(change.formatLabel(), change.Fingerprint)
 	}

@@ -139,7 +139,7 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 		}
 		position.NextIndex = event.Certificate.Index + 1
 		position.recordDelivery(event)
-		position.overdue.watchDeadline(event.Entry)
+		position.watchDeadline(event)
 		if err := position.save(); err != nil {
 			return err
 		}

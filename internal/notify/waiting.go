@@ -41,7 +41,7 @@ type listing struct {
 func (n *Notifier) startListing(ctx context.Context, position *cursor) *listing {
 	started := &listing{
 		nextIndex: position.NextIndex, waitingIndexes: slices.Clone(position.WaitingIndexes),
-		isAuditor: slices.Contains(position.Roles, certificate.RoleAuditor), done: make(chan struct{}),
+		isAuditor: position.isAuditor(), done: make(chan struct{}),
 	}
 	go func() {
 		defer close(started.done)
