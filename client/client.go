@@ -173,6 +173,9 @@ func (c *Client) Close() {
 	c.streams.Wait()
 }
 
+// Done returns a channel that Close closes.
+func (c *Client) Done() <-chan struct{} { return c.lifetime.Done() }
+
 // Council returns the trust root with every membership change confirmed so far.
 func (c *Client) Council() *certificate.Council { return c.verifier.Council() }
 

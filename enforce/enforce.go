@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -28,7 +29,7 @@ const DefaultUpstreamTimeout = time.Minute
 const maxHeaderAge = 3 * time.Second
 
 // The reasons not to act, for errors.Is. After client.ErrUnknownOutcome the
-// approval may be used up although nothing ran.
+// approval may be used up although nothing ran: see AbandonedRedemptionError.
 var (
 	// ErrInvalid means that the certificate is not an approval of this action on
 	// this resource, or fails a Check. Nothing was redeemed.
@@ -114,6 +115,8 @@ type Guard struct {
 	pinCache    *pinCache
 	limiter     *redemptionLimiter
 	results     *resultQueue
+	// hasFailedConfirmation is true from a failed confirmation of the pin until one succeeds.
+	hasFailedConfirmation *atomic.Bool
 }
 
 // New returns a guard that redeems as signer. It reads the pin from the council
@@ -122,7 +125,8 @@ func New(councilClient *client.Client, signer client.Signer, councilPath string)
 	return &Guard{
 		MaxPinAge: DefaultMaxPinAge, RequestTimeout: defaultRequestTimeout, UpstreamTimeout: DefaultUpstreamTimeout, Logger: slog.Default(),
 		client: councilClient, signer: signer, councilPath: councilPath,
-		unverified: newUnverifiedQueue(), pinCache: new(pinCache), limiter: newRedemptionLimiter(), results: new(resultQueue),
+		unverified: newUnverifiedQueue(), pinCache: new(pinCache), limiter: newRedemptionLimiter(), results: newResultQueue(),
+		hasFailedConfirmation: new(atomic.Bool),
 	}
 }
 
@@ -152,13 +156,13 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	}
 	defer g.limiter.releaseSlot()
 	// One member can pass a redemption on, but acting on it takes a confirmation by f + 1.
-	if time.Since(g.client.GetConfirmation().Time) >= client.ConfirmationLifetime {
+	if g.hasFailedConfirmation.Load() || time.Since(g.client.GetConfirmation().Time) >= client.ConfirmationLifetime {
 		if pinned, err = g.confirmPin(ctx, pinned); err != nil {
 			return nil, fmt.Errorf("no redemption was sent: %w", err)
 		}
 	}
 	startedAt := time.Now()
-	redemption, err := g.redeemUnderLatestMembership(ctx, pinned, approval, resource)
+	redemption, openID, err := g.redeemUnderLatestMembership(ctx, pinned, approval, resource)
 	if errors.Is(err, client.ErrApprovalExpired) {
 		return nil, &DeniedError{Reason: certificate.ReasonApprovalExpired}
 	}
@@ -166,7 +170,7 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 		return nil, &DeniedError{Reason: certificate.ReasonForbidden, NotBefore: entry.Request.NotBefore.Time()}
 	}
 	if err != nil {
-		return nil, err
+		return nil, g.abandonRedemption(openID, entry, resource, err)
 	}
 	if decision := redemption.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
 		return nil, newDeniedError(&decision, approval.Entry)
@@ -185,7 +189,7 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 		redeemed.resultDeadline = startedAt.Add(certificate.ResultPeriod)
 	}
 	if err := g.CheckUnexpired(ctx, redeemed); err != nil {
-		return nil, err
+		return nil, g.abandonRedemption(openID, entry, resource, err)
 	}
 	return redeemed, nil
 }
@@ -282,8 +286,9 @@ func (g *Guard) verifyApproval(ctx context.Context, encoded []byte, action, reso
 }
 
 // redeemUnderLatestMembership confirms the pin while the council decides. It
-// returns the redemption once the confirmed membership has certified both entries.
-func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certificate.Council, approval *certificate.Certificate, resource string) (*client.Result, error) {
+// returns the redemption once the confirmed membership has certified both entries. openID is that of findOpenRedemptionID, also after an error.
+func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certificate.Council, approval *certificate.Certificate, resource string,
+) (_ *client.Result, openID certificate.RequestID, _ error) {
 	var confirmErr error
 	var group sync.WaitGroup
 	group.Go(func() { pinned, confirmErr = g.confirmPin(ctx, pinned) })
@@ -292,30 +297,31 @@ func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certifi
 		redeem = g.client.RedeemResource
 	}
 	redemption, redeemErr := redeem(ctx, g.signer, approval, resource, certificate.RequestID{})
+	openID = findOpenRedemptionID(redemption, redeemErr)
 	redeemErr = markKeyRefusal(redeemErr)
 	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
 		// The client has verified each certificate under the membership that it names.
 		confirmed := pinned.Membership().Hash()
 		if redeemErr == nil && approval.Header.MembershipHash == confirmed && redemption.Certificate.Header.MembershipHash == confirmed &&
 			g.client.Council().Membership().Hash() == confirmed {
-			return redemption, nil
+			return redemption, openID, nil
 		}
 		// ErrInvalid would claim that nothing was redeemed.
 		if _, err := g.client.Refresh(ctx, g.signer, approval); err != nil {
-			return nil, fmt.Errorf("verify the approval under the new membership: %w", err)
+			return nil, openID, fmt.Errorf("verify the approval under the new membership: %w", err)
 		}
 		if redeemErr == nil {
 			redemption.Certificate, redeemErr = g.client.Refresh(ctx, g.signer, redemption.Certificate)
 		}
 		if redeemErr != nil {
-			return nil, fmt.Errorf("redeem the approval at index %d: %w", approval.Index, redeemErr)
+			return nil, openID, fmt.Errorf("redeem the approval at index %d: %w", approval.Index, redeemErr)
 		}
 		// The client's membership only advances, so it has verified both under this one.
 		if g.client.Council().Membership().Hash() == pinned.Membership().Hash() {
-			return redemption, nil
+			return redemption, openID, nil
 		}
 	}
-	return nil, confirmErr
+	return nil, openID, confirmErr
 }
 
 // refreshApproval returns approval under the client's latest membership.

@@ -37,7 +37,9 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 // flood of forged ones or after ErrBusy, and 503 if the council cannot be asked or the pin is stale.
 //
 // When next returns, its status goes to QueueResult: a success below 400, and otherwise a failure.
-// The statuses 502 and 504 say that the outcome is unknown, and report nothing.
+// The statuses 408, 499, 502 to 504 and those above 511 leave the outcome unknown, and report nothing.
+//
+// A disconnect does not end the redemption. If the client has left by then, next gets a context that ends 5 minutes after that.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		encoded, ok := readCertificateHeader(writer, request)
@@ -45,10 +47,21 @@ func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource strin
 			return
 		}
 		action, resource := getTarget(request)
-		if approval, ok := g.redeemForRequest(request.Context(), writer, encoded, action, resource); ok {
-			reporter := &httpReporter{guard: g, approval: approval}
-			reporter.serveAndReport(next, writer, request.WithContext(context.WithValue(request.Context(), approvalKey{}, approval)))
+		if err := request.Context().Err(); err != nil {
+			writeRefusal(writer, err) // the client has left, and its approval stays unused
+			return
 		}
+		ctx, cancel := detachContext(request.Context())
+		defer cancel()
+		approval, ok := g.redeemForRequest(ctx, writer, encoded, action, resource)
+		if !ok {
+			return
+		}
+		if request.Context().Err() == nil { // next decides itself what a later disconnect means
+			ctx = request.Context()
+		}
+		reporter := &httpReporter{guard: g, approval: approval}
+		reporter.serveAndReport(next, writer, request.WithContext(context.WithValue(ctx, approvalKey{}, approval)))
 	})
 }
 

@@ -49,6 +49,7 @@ func (g *Guard) getRenewalAge() time.Duration { return pinfile.GetRenewalAge(g.M
 func (g *Guard) confirmPin(ctx context.Context, pinned *certificate.Council) (*certificate.Council, error) {
 	startedAt := time.Now()
 	latest, err := g.client.ConfirmCouncil(ctx, pinned)
+	g.hasFailedConfirmation.Store(err != nil)
 	if err != nil {
 		return nil, fmt.Errorf("confirm %s: %w", g.councilPath, err)
 	}

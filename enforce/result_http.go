@@ -10,6 +10,23 @@ import (
 	"time"
 )
 
+const (
+	// maxFailureDelay bounds the time for which an HTTP response waits until its failure is logged.
+	maxFailureDelay = 2 * time.Second
+	// statusClientClosedRequest is the status of nginx and of gRPC gateways for a cancelled call.
+	statusClientClosedRequest = 499
+)
+
+// isKnownFailure reports whether status is the service's own refusal or error. A gateway that has lost the service's answer sends
+// 502 or 504, or as Envoy 503 or 408, or as Cloudflare an unregistered status above 511. http.TimeoutHandler sends 503 while its handler runs.
+func isKnownFailure(status int) bool {
+	switch status {
+	case http.StatusRequestTimeout, statusClientClosedRequest, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return false
+	}
+	return status >= http.StatusBadRequest && status <= http.StatusNetworkAuthenticationRequired
+}
+
 // httpReporter reports the result of one HTTP call, at most once.
 type httpReporter struct {
 	guard    *Guard
@@ -24,9 +41,9 @@ func (r *httpReporter) reportSuccess(status int) {
 	}
 }
 
-// reportErrorStatus is reportFailure for a status of 400 or more. With 502 or 504 a gateway says that it does not know the outcome.
+// reportErrorStatus is reportFailure if isKnownFailure(status).
 func (r *httpReporter) reportErrorStatus(status int) {
-	if status >= http.StatusBadRequest && status != http.StatusBadGateway && status != http.StatusGatewayTimeout {
+	if isKnownFailure(status) {
 		r.reportFailure(status)
 	}
 }

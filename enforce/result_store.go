@@ -2,6 +2,7 @@ package enforce
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -22,7 +23,8 @@ const resultSyncDelay = 250 * time.Millisecond
 
 // resultStore has one file for each result that is not logged yet, named after the council and the redemption's index. It holds
 // the unsigned request, whose ID has the time of the redemption, and the SHA-256 of that. Processes may share a directory,
-// because the council accepts one result for a redemption, and denies a copy.
+// because the council accepts one result for a redemption, and denies a copy. The failure of an
+// abandoned redemption has the index 0, and its name and its request have the ID of that redemption.
 type resultStore struct {
 	fileSystem        disk.FS
 	directory, prefix string
@@ -53,6 +55,9 @@ func (g *Guard) StoreResultsIn(directory string) error {
 }
 
 func (s *resultStore) getPath(queued *queuedResult) string {
+	if queued.abandonedID != (certificate.RequestID{}) {
+		return filepath.Join(s.directory, s.prefix+queued.abandonedID.String())
+	}
 	return filepath.Join(s.directory, fmt.Sprint(s.prefix, queued.request.Report.RedemptionIndex))
 }
 
@@ -60,6 +65,7 @@ func (s *resultStore) getPath(queued *queuedResult) string {
 func (s *resultStore) writeResult(queued *queuedResult) error {
 	request := queued.request
 	request.Principal, request.ID = s.principal, certificate.NewRequestID(queued.deadline.Add(-certificate.ResultPeriod))
+	request.ID = cmp.Or(queued.abandonedID, request.ID)
 	encoded := request.Encode()
 	digest := sha256.Sum256(encoded)
 	file, err := s.fileSystem.OpenFile(s.getPath(queued), os.O_RDWR|os.O_CREATE|os.O_EXCL)
@@ -104,9 +110,12 @@ func (s *resultStore) loadResult(name string) (*queuedResult, error) {
 	if err != nil || request.Kind != certificate.RequestResult || request.Principal != s.principal {
 		return nil, err
 	}
-	deadline := request.ID.Time().Time().Add(certificate.ResultPeriod)
-	request.ID = certificate.RequestID{}
-	return &queuedResult{request: *request, deadline: deadline, isRetry: true, done: make(chan struct{})}, nil
+	stored := &queuedResult{request: *request, deadline: request.ID.Time().Time().Add(certificate.ResultPeriod), isRetry: true, done: make(chan struct{})}
+	if request.Report.RedemptionIndex == 0 {
+		stored.abandonedID = request.ID
+	}
+	stored.request.ID = certificate.RequestID{}
+	return stored, nil
 }
 
 func ignoreMissing(err error) error {

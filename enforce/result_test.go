@@ -78,7 +78,7 @@ func TestHTTPCallIsRepeatedOnlyAfterAKnownFailure(t *testing.T) {
 		}
 		f.checkResult(approval, "succeeded with exit code 201")
 
-		for _, instruction := range []string{"502", "504", "nothing abort", "200 abort"} {
+		for _, instruction := range []string{"408", "499", "502", "503", "504", "520", "524", "599", "nothing abort", "200 abort"} {
 			approval = f.requestStop()
 			callStop(handler, approval, instruction)
 			f.checkResult(approval, "unreported")

@@ -8,10 +8,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
+
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
@@ -21,6 +25,10 @@ const (
 	defaultConfirmationTimeout = time.Minute
 	// agentNoticeDelay is longer than any signature that needs no confirmation.
 	agentNoticeDelay = time.Second
+	// maxAgentCallCount keeps the connections of one signer below the 128 that the agent's listen queue holds.
+	maxAgentCallCount = 32
+	// agentDialInterval follows a connection that has found that queue full, as other processes can make it.
+	agentDialInterval = 10 * time.Millisecond
 )
 
 // ErrAgent matches every failure to get a signature from ssh-agent.
@@ -33,6 +41,27 @@ type agentSigner struct {
 	lifetime  context.Context
 	options   Options
 	publicKey ssh.PublicKey
+	// slots has an element for each call in progress.
+	slots chan struct{}
+
+	mutex sync.Mutex
+	// calls is the context of the calls that have started since the last interruption, and cancelCalls ends it.
+	calls       context.Context
+	cancelCalls context.CancelFunc
+}
+
+// interruptCalls ends the calls that have started, and no later one.
+func (s *agentSigner) interruptCalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancelCalls()
+	s.calls, s.cancelCalls = context.WithCancel(s.lifetime)
+}
+
+func (s *agentSigner) getCallContext() context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.calls
 }
 
 // loadFromAgent returns a Signer that asks ssh-agent to sign with publicKey. An
@@ -49,10 +78,11 @@ func loadFromAgent(ctx context.Context, options Options, publicKey ssh.PublicKey
 		if !areKeysEqual(listed, publicKey) {
 			continue
 		}
-		remote := &agentSigner{options: options, publicKey: publicKey}
+		remote := &agentSigner{options: options, publicKey: publicKey, slots: make(chan struct{}, maxAgentCallCount)}
 		signer, err := newSigner(remote, cmp.Or(comment, listed.Comment))
 		if err == nil {
 			remote.lifetime, signer.cancel = context.WithCancel(ctx)
+			remote.calls, remote.cancelCalls = context.WithCancel(remote.lifetime)
 		}
 		return signer, err
 	}
@@ -65,8 +95,16 @@ func (s *agentSigner) Sign(_ io.Reader, message []byte) (*ssh.Signature, error) 
 	if s.options.NotifyWaiting != nil {
 		defer time.AfterFunc(agentNoticeDelay, s.options.NotifyWaiting).Stop()
 	}
-	timeout := cmp.Or(s.options.ConfirmationTimeout, defaultConfirmationTimeout)
-	signature, err := callAgent(s.lifetime, s.options.AgentSocket, timeout, func(client agent.Agent) (*ssh.Signature, error) {
+	ctx, timeout := s.getCallContext(), cmp.Or(s.options.ConfirmationTimeout, defaultConfirmationTimeout)
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+	case <-time.After(timeout):
+		return nil, fmt.Errorf("%w: %d other signatures were in progress for %s", ErrAgent, maxAgentCallCount, timeout)
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrAgent, ctx.Err())
+	}
+	signature, err := callAgent(ctx, s.options.AgentSocket, timeout, func(client agent.Agent) (*ssh.Signature, error) {
 		return client.Sign(s.publicKey, message)
 	})
 	switch {
@@ -74,7 +112,7 @@ func (s *agentSigner) Sign(_ io.Reader, message []byte) (*ssh.Signature, error) 
 		if err = s.publicKey.Verify(message, signature); err == nil {
 			return signature, nil
 		}
-	case s.lifetime.Err() == nil:
+	case ctx.Err() == nil:
 		// The agent protocol's failure message carries no reason.
 		err = fmt.Errorf("%w; check that ssh-agent runs and is unlocked, that a confirmation or PIN was given, and that the key was not added with ssh-add -h", err)
 	}
@@ -86,6 +124,9 @@ func callAgent[T any](ctx context.Context, socket string, timeout time.Duration,
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s within %s", socket, timeout))
 	defer cancel()
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+	for errors.Is(err, syscall.EAGAIN) && wait.Sleep(ctx, agentDialInterval) == nil {
+		connection, err = new(net.Dialer).DialContext(ctx, "unix", socket)
+	}
 	if err != nil {
 		return result, fmt.Errorf("connect to ssh-agent: %w", err)
 	}

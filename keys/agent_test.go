@@ -123,3 +123,17 @@ func TestPublicKeyOptionsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptionEndsOnlyTheSignatureInProgress(t *testing.T) {
+	a := startFaultyAgent(t)
+	signer := require.Value(keys.Load(a.path+".pub", keys.Options{AgentSocket: a.socket}))
+	a.handler.Store(new(func(connection net.Conn) {
+		signer.InterruptSignatures()
+		discardInput(connection)
+	}))
+	if _, err := signer.Sign(nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, expected context.Canceled", err)
+	}
+	a.handler.Store(nil)
+	require.Value(signer.Sign(nil))
+}

@@ -88,6 +88,13 @@ func (s *Signer) convertSignature(signature *ssh.Signature) ([SignatureSize]byte
 	return [SignatureSize]byte(signature.Blob), nil
 }
 
+// InterruptSignatures ends the calls to ssh-agent that are in progress. Unlike Close, it leaves the key usable.
+func (s *Signer) InterruptSignatures() {
+	if remote, isRemote := s.signer.(*agentSigner); isRemote {
+		remote.interruptCalls()
+	}
+}
+
 // Close ends the calls to ssh-agent, if the key is there.
 func (s *Signer) Close() error {
 	if s.cancel != nil {

@@ -65,7 +65,7 @@ type execFlags struct {
 
 func newExecCommand() *cobra.Command {
 	var flags execFlags
-	flags.principalUse = principalRequired
+	flags.principalUse, flags.keyOutlastsSignal = principalRequired, true
 	command := &cobra.Command{
 		Use:   "exec --action ACTION --resource RESOURCE CERTIFICATE -- COMMAND [ARGUMENT...]",
 		Short: "Redeem an approval and run a command once",
@@ -138,8 +138,11 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	defer cancel()
 	guard := f.newGuard(s)
 	guard.OmitsResults = f.omitsResult
+	stopInterruption := context.AfterFunc(signalCtx, s.key.InterruptSignatures)
 	approval, err := guard.Redeem(ctx, presented.Encode(), f.action, f.resource, checks...)
+	stopInterruption()
 	if err != nil {
+		s.reportAbandonedRedemption(guard, err)
 		return s.explainGuardError(err)
 	}
 	err = s.runRedeemed(guard, approval, files, arguments[1:])

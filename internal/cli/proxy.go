@@ -33,7 +33,7 @@ const (
 
 func newProxyCommand() *cobra.Command {
 	var flags guardFlags
-	flags.principalUse = principalAwaited
+	flags.principalUse, flags.keyOutlastsSignal = principalAwaited, true
 	var address, upstreamText, routesPath, certificatePath, tlsKeyPath, resultDirectory string
 	var upstreamTimeout time.Duration
 	var allowsPlainHTTP bool
@@ -51,7 +51,8 @@ In place of "query", "json" lists the fields of the body, and "body_sha256" name
 parameter that holds its digest. "headers" lists further headers to forward.
 
 The service's status is logged as the result: a success below 400, and otherwise a
-failure. After 502, 504 or no complete answer, the result is unreported.`,
+failure. After 408, 499, 502 to 504, a status above 511 or no complete answer, the
+outcome is unknown, and the result is unreported.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			if upstreamTimeout <= 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,9 +60,7 @@ func (f *execFlags) reportResult(s *session, approval *enforce.Approval, actionE
 	} else if actionErr != nil {
 		result.ExitCode = exitFailure
 	}
-	signalCtx, stop := signal.NotifyContext(context.WithoutCancel(s.command.Context()), supervisor.ListHandledSignals()...)
-	defer stop()
-	ctx, cancel := s.timedKey.newContext(signalCtx, f.timeout)
+	ctx, cancel := s.newReportContext(f.timeout)
 	defer cancel()
 	reporter := client.New(s.client.Council(), client.Options{
 		Site: f.getSite(), Logger: newCommandLogger(s.command), Confirmation: s.client.GetConfirmation(), MaxPinAge: f.maxPinAge,
@@ -73,5 +72,28 @@ func (f *execFlags) reportResult(s *session, approval *enforce.Approval, actionE
 			codec.EscapeLines(err.Error()), approval.RedemptionIndex, result.ExitCode)
 	} else if attemptsLeft > 0 {
 		fmt.Fprintf(s.command.ErrOrStderr(), "bulwark: the failure is logged; attempts left for this resource: %d\n", attemptsLeft)
+	}
+}
+
+// newReportContext returns a context that outlasts an earlier signal. A further one ends it, and any signature in progress.
+func (s *session) newReportContext(timeout time.Duration) (context.Context, context.CancelFunc) {
+	signalCtx, stop := signal.NotifyContext(context.WithoutCancel(s.command.Context()), supervisor.ListHandledSignals()...)
+	context.AfterFunc(signalCtx, s.key.InterruptSignatures)
+	ctx, cancel := s.timedKey.newContext(signalCtx, timeout)
+	return ctx, func() { cancel(); stop() }
+}
+
+// reportAbandonedRedemption waits briefly until guard has logged the failure of a redemption that redeemErr has abandoned.
+func (s *session) reportAbandonedRedemption(guard *enforce.Guard, redeemErr error) {
+	abandoned, isAbandoned := errors.AsType[*enforce.AbandonedRedemptionError](redeemErr)
+	if !isAbandoned {
+		return
+	}
+	ctx, cancel := s.newReportContext(min(s.flags.timeout, hintTimeout))
+	defer cancel()
+	if guard.FlushResults(ctx) != nil {
+		fmt.Fprintf(s.command.ErrOrStderr(), "warning: the command did not run, but the redemption %s may use the approval.\n"+
+			"If `bulwark get --id %[1]s` shows it at INDEX, run `bulwark result --redemption INDEX --exit-code %d` with the certificate and, for a fleet, --resource.\n",
+			abandoned.ID, enforce.NotStartedExitCode)
 	}
 }

@@ -34,6 +34,8 @@ type sessionFlags struct {
 	// cachesConfirmation has the command use a confirmationCache.
 	cachesConfirmation bool
 	principalUse       principalUse
+	// keyOutlastsSignal lets a key in ssh-agent sign after the first signal, as for the result of an action.
+	keyOutlastsSignal bool
 }
 
 func (f *sessionFlags) getSite() string { return cmp.Or(f.site, os.Getenv("BULWARK_SITE")) }
@@ -75,7 +77,11 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := keys.LoadContext(command.Context(), f.keyPath, keys.Options{
+	keyLifetime := command.Context()
+	if f.keyOutlastsSignal {
+		keyLifetime = context.WithoutCancel(keyLifetime)
+	}
+	key, err := keys.LoadContext(keyLifetime, f.keyPath, keys.Options{
 		AgentSocket: os.Getenv("SSH_AUTH_SOCK"),
 		Passphrase: func(path string) ([]byte, error) {
 			return readPassphrase(command, "Passphrase for "+codec.EscapeText(path), "use ssh-agent")
@@ -87,6 +93,7 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer context.AfterFunc(command.Context(), key.InterruptSignatures)() // for findPrincipal
 	options := client.Options{Site: f.getSite(), Logger: newCommandLogger(command)}
 	if command.Name() == "proxy" { // other commands make few requests, and their user sees the wait
 		options.SlowRequestLogger = options.Logger
