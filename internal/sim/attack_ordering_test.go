@@ -153,6 +153,40 @@ var orderingAttacks = map[string]orderingAttack{
 		}},
 		counters: []Counter{CounterByzantineManifest},
 	},
+	"leader invents manifests": {
+		strategy: Strategy{Byzantine: "even", DurationMs: 5000, Tactics: []Tactic{neverComplaining, {Action: "invent", Count: 2 * wire.MaxBatchCount}, {Action: actionCensor, Mode: 1, StartMs: 2200}}},
+		counters: []Counter{CounterForgedCut, CounterCensoredMessage},
+	},
+	"leader sends one origin a forged batch in its name": {
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "invent", Variant: variantForgedBatch, To: "one"}}},
+		counters: []Counter{CounterForgedCut},
+	},
+	"origins get cuts of their own": {
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "mislead"}}},
+		counters: []Counter{CounterForgedCut}, replacesLeader: true,
+	},
+	"cuts have a forgery for each of 192 origins": {
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "scatter_forgeries", Variant: variantNonMembers}}},
+		counters: []Counter{CounterForgedCut}, replacesLeader: true,
+	},
+	"cuts have a forgery for each member": {
+		strategy: Strategy{Byzantine: "even", Tactics: []Tactic{neverComplaining, {Action: "scatter_forgeries"}}},
+		counters: []Counter{CounterForgedCut, CounterManifest},
+	},
+	"flood of reminders and repeated manifests": {
+		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{
+			complaints, {Action: "provoke", IntervalMs: 10, Count: 4}, {Action: "provoke", Variant: "manifests", IntervalMs: 10, Count: 4},
+		}},
+		counters: []Counter{CounterRewrittenMessage},
+	},
+	"origins list unorderable requests": {
+		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{complaints, withheldVotes, {Action: "list_unorderable", Variant: variantInventedNames}}},
+		counters: []Counter{CounterByzantineManifest},
+	},
+	"principal uses expiring approvals with invalid QCs": {
+		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{complaints, {Action: "use", IntervalMs: 10}}},
+		counters: []Counter{CounterAlteredUse},
+	},
 	"flood of fetch requests": {
 		strategy: Strategy{Byzantine: "last", Tactics: []Tactic{complaints, makeBatchFlood("", routeBatch, 500), {Action: "forge", Variant: "fetch_requests", IntervalMs: 5, Count: 8}}},
 		counters: []Counter{CounterByzantineManifest},

@@ -91,6 +91,13 @@
 //   - propose: signs up to 48 uncommitted cuts, each with count inline inputs of its own.
 //   - pad, submit: sends count inputs to the leader, or to the API.
 //   - flood: sends count inputs inline, or with mode 1 gets a QC for their batches, which mode 2 sends to a bare quorum.
+//   - invent: names manifests that the honest origins have never made, in every second cut.
+//   - mislead: gives the origin of inline inputs a cut with them, and the others one without.
+//   - scatter_forgeries: puts a forgery in an inline group of each member, or of non-members too.
+//   - provoke: floods reminders or manifests, each of which calls for many requests.
+//   - list_unorderable: certifies a manifest of the largest size whose inputs no block can take.
+//   - use: submits uses of a colluder's approvals with an invalid QC while those expire, or sends them with padded proofs.
+//   - mutate: forges, replays or pads any one field of the listed messages, and signs the result.
 //
 // In a stress run the members of a site share 4 cores for every 3, unless the [Stress] has member_cores. TestStability
 // runs the known overloads, and takes -stress-members 31. [Search] runs each action

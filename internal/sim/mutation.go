@@ -62,6 +62,7 @@ func listSingleTactics() (tactics []Tactic) {
 			tactics = append(tactics, Tactic{Action: name, Variant: variant})
 		}
 	}
+	slices.SortStableFunc(tactics, func(a, b Tactic) int { return actions[a.Action].round - actions[b.Action].round })
 	return tactics
 }
 

@@ -75,6 +75,7 @@ const (
 	CounterCensoredMessage  Counter = "censored_message"
 	CounterRewrittenMessage Counter = "rewritten_message"
 	CounterForgedCut        Counter = "forged_cut"
+	CounterAlteredUse       Counter = "altered_use"
 	// CounterThrottledPeer counts the pauses in reading from an honest member.
 	CounterThrottledPeer Counter = "throttled_peer"
 )

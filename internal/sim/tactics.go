@@ -18,6 +18,8 @@ type action struct {
 	fields []string
 	// altersSignatures makes the run verify members' signatures.
 	altersSignatures bool
+	// round orders the search's first runs, which try each action alone. A new action goes in the last round, so that it changes no earlier run of a seed.
+	round int
 
 	// rewrite sees a message for one honest target. It returns what to send and after what delay, or nil.
 	rewrite func(r *livenessRun, t *Tactic, message wire.Message) (wire.Message, time.Duration)
@@ -58,6 +60,17 @@ var actions = map[string]action{
 	},
 	"flood":      {weight: 8, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
 	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs", "CopyCount"}, repeat: (*livenessRun).submitRequests},
+
+	"invent":            {round: 1, weight: 3, variants: []string{variantReflected, variantForgedBatch, variantLargest}, fields: []string{"To", "Count"}, intercept: (*livenessRun).inventManifests},
+	"mislead":           {round: 1, weight: 2, fields: []string{"To"}, altersSignatures: true, intercept: (*livenessRun).misleadOrigin},
+	"scatter_forgeries": {round: 1, weight: 2, variants: []string{variantNonMembers}, intercept: (*livenessRun).scatterForgeries},
+	"provoke":           {round: 1, weight: 2, variants: []string{"manifests"}, fields: []string{"To", "IntervalMs", "Count"}, repeat: (*livenessRun).provokeRequests},
+	"list_unorderable":  {round: 1, weight: 2, variants: []string{variantInventedNames, variantFutureRejoins}, repeat: (*livenessRun).listUnorderable},
+	"use":               {round: 1, weight: 2, variants: []string{variantPaddedProof}, fields: []string{"To", "IntervalMs", "Count"}, repeat: (*livenessRun).useApprovals},
+	"mutate": {
+		round: 1, weight: 8, variants: []string{variantReplayed, variantPadded}, fields: []string{"To", "Messages", "Count", "Mode"},
+		altersSignatures: true, intercept: (*livenessRun).mutateMessage,
+	},
 }
 
 // memberSets report whether a member is in the set. "one" is the last honest member, and the last Byzantine one.
@@ -111,6 +124,10 @@ type attacker struct {
 	// reportedLocks holds the view changes that were forged, since a second version would be evidence.
 	reportedLocks map[certificate.Rank]*certificate.QC
 	chain         forgedChain
+	// firstInventedCut is the first one of its view that the action invent has changed.
+	firstInventedCut wire.Cut
+	// usedAction is the request whose approval the action use revokes, or nil.
+	usedAction *certificate.Request
 	// isCensored, unless nil, selects inputs that Byzantine members drop whatever the tactics say.
 	isCensored func(*state.Input) bool
 }
