@@ -60,7 +60,7 @@ func (s *Service) selectCandidates(conn admission.Connection, t ticket, submissi
 			continue
 		}
 		request := input.Request()
-		t.key, t.principal, t.id = input.Key(), request.Principal, request.ID
+		t.key, t.principal, t.id, t.signature = input.Key(), request.Principal, request.ID, request.Signature
 		next := candidate{t, admission.NewCandidate(input, len(submission.GetRequest()))}
 		refusal := notReady
 		if refusal == nil {

@@ -24,6 +24,8 @@ type ticket struct {
 	id         certificate.RequestID
 	receivedAt time.Time
 	stages     stageClock
+	// signature tells the request from others with the same key.
+	signature certificate.Signature
 	// inactiveSubmission is nil unless the signer is suspended or revoked.
 	inactiveSubmission *inactiveSubmission
 }

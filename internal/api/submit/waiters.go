@@ -18,6 +18,9 @@ const maxLatencySampleCount = 1 << 15
 var timeoutRefusal = bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_TIMEOUT,
 	"the request was not committed within %s; the outcome is unknown, so submit it again or get it by its ID", admission.WaitTimeout)
 
+var otherRequestRefusal = bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
+	"the member held another request with this principal and ID, and has refused that one; submit this request again")
+
 type waiter = admission.Waiter[ticket]
 
 // latencySummary describes the commits of one admission.SweepInterval.
@@ -88,11 +91,18 @@ func (t *WaiterTable) resolve(ordered []state.Ordered, blocks []BlockArrival) {
 	}
 }
 
-// refuse ends with o the waits of the submissions of input, which the replica has refused with err.
+// refuse ends with o the waits of the submissions of input, which the replica has refused with err. Another
+// request with the same key has waited for input's entry. The replica has not judged that one, so it gets a temporary refusal.
 func (t *WaiterTable) refuse(input *state.Input, err error, o outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.table.Refuse(input, err, time.Now(), func(refused ticket) { refused.post(o) })
+	t.table.Refuse(input, err, time.Now(), func(refused ticket) {
+		if o.refusal != nil && refused.signature != input.Request().Signature {
+			refused.post(outcome{refusal: otherRequestRefusal})
+			return
+		}
+		refused.post(o)
+	})
 }
 
 // HasRecentCommit reports whether the member can confirm the absence of an entry.
