@@ -96,7 +96,7 @@ func (g generator) drawTactic(strategy *Strategy) Tactic {
 	}
 	var names []string
 	for _, name := range listKeys(actions) {
-		names = append(names, slices.Repeat([]string{name}, actions[name].weight)...)
+		names = append(names, slices.Repeat([]string{name}, max(actions[name].weight, 1+len(actions[name].variants)))...)
 	}
 	return g.drawActionTactic(pickOption(g, names...))
 }

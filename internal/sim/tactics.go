@@ -11,7 +11,7 @@ import (
 
 // action is what a Tactic can do. Byzantine members follow the protocol except where an action interferes.
 type action struct {
-	// weight is how often the search draws the action.
+	// weight is how often the search draws the action. It counts as at least one for each variant, so that none is rare.
 	weight   int
 	variants []string
 	// fields names the fields of Tactic that the action reads, besides its schedule and From.
