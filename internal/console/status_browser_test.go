@@ -1,6 +1,7 @@
 package console
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -147,6 +148,8 @@ func TestHistoryLinksOnlyReadableEntriesInChromium(t *testing.T) {
 	otherReview, ownReview := p.approveRequest("eng-0002", pending), p.approveRequest("eng-0001", pending)
 	p.openEntry(pending)
 	p.waitForText("#details ol", formatIndex(otherReview), "eng-0002 reviewed")
+	// Every step has a link until the members have said which ones the reader may open.
+	p.waitUntil(fmt.Sprintf("document.querySelector(%q) === null", selectButton("details", otherReview)))
 	checkTextOmits(t, p.waitForText("#details ol button", formatIndex(pending)), formatIndex(otherReview))
 	p.clickElement(selectButton("details", ownReview))
 	p.waitForText("#details", ownReview.ID.String())
@@ -160,8 +163,11 @@ func TestReviewedRequestIsOnOnePageInChromium(t *testing.T) {
 		p.submitRequest("eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
 	}
 	p.approveRequest("eng-0001", pending)
-	p.approveRequest("eng-0002", pending)
+	lastReview := p.approveRequest("eng-0002", pending)
 	p.search("")
+	// A search that times out leaves the button disabled until the next refresh.
+	p.waitForText("#decisions button", formatIndex(lastReview))
+	p.waitUntil("document.getElementById('older').ariaDisabled === 'false'")
 	p.clickElement("#older")
 	p.waitForRows(oldest)
 }
