@@ -81,6 +81,10 @@ func (k *councilClock) confirm() {
 	})
 }
 
+// SynchronizeClock compares the clock with the council's time, and corrects it if they differ by over a minute. Unlike
+// CheckClock, it notices that the council's time has changed. It asks the members at most once a second.
+func (c *Client) SynchronizeClock(ctx context.Context) error { return c.synchronizeClock(ctx) }
+
 // synchronizeClock sets the clock to the council's time.
 func (c *Client) synchronizeClock(ctx context.Context) error {
 	select {

@@ -21,7 +21,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/webauthn"
 	"github.com/chromedp/chromedp"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -50,11 +49,7 @@ func startPortalFixture(t *testing.T) *portalFixture {
 	}
 	keyHash := sha256.Sum256(require.Value(x509.MarshalPKIXPublicKey(key.Public())))
 	f.browser = startBrowser(t, chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))
-	f.runActions(chromedp.EmulateViewport(390, 844))
-	require.Value(chromedp.Call(f.ctx, webauthn.Enable, webauthn.EnableParams{}))
-	require.Value(chromedp.Call(f.ctx, webauthn.AddVirtualAuthenticator, webauthn.AddVirtualAuthenticatorParams{Options: &webauthn.VirtualAuthenticatorOptions{
-		Protocol: "ctap2", Transport: "internal", HasResidentKey: true, HasUserVerification: true, IsUserVerified: true, AutomaticPresenceSimulation: true,
-	}}))
+	f.addAuthenticator()
 	f.council, f.binary = counciltest.Start(t, provision.Options{Policy: passkeyPolicy}), counciltest.BuildBinary(t)
 	return f
 }
@@ -109,15 +104,15 @@ func (f *portalFixture) createPasskey(origin, principal string) (path, fingerpri
 	return path, fingerprint
 }
 
-func (f *portalFixture) sendRequest(action, resources, parameters string) {
-	f.t.Helper()
-	if f.evaluate("document.getElementById('request-dialog').open") != "true" {
-		f.clickElement("#new-request")
+func (b browser) sendRequest(action, resources, parameters string) {
+	b.t.Helper()
+	if b.evaluate("document.getElementById('request-dialog').open") != "true" {
+		b.clickElement("#new-request")
 	}
-	f.fillField("#request [name=action]", action)
-	f.fillField("#request [name=resources]", resources)
-	f.fillField("#request [name=parameters]", parameters)
-	f.clickElement("#request button")
+	b.fillField("#request [name=action]", action)
+	b.fillField("#request [name=resources]", resources)
+	b.fillField("#request [name=parameters]", parameters)
+	b.clickElement("#request button")
 }
 
 func TestEnrollRequestAndReviewWithPasskeysInChromium(t *testing.T) {

@@ -37,10 +37,11 @@ type portalSession struct {
 	key certificate.PrincipalKey
 	// credentialID lets the browser offer only this passkey.
 	credentialID []byte
+	grant        *auth.Session
 	expiresAt    time.Time
 	routes       http.Handler
 	// drafts holds, by challenge, the requests that wait for the passkey.
-	drafts *lru.Cache[certificate.Hash, certificate.Request]
+	drafts *lru.Cache[certificate.Hash, draft]
 
 	mutex        sync.Mutex
 	keyCheckedAt time.Time
@@ -49,9 +50,9 @@ type portalSession struct {
 func (p *Portal) newSession(principal string, grant *auth.Session, credentialID []byte) *portalSession {
 	s := &portalSession{
 		Console: newConsole(p.client, client.NewGrantedSigner(principal, grant), p.monitor, sessionCacheDivisor),
-		key:     grant.Key, credentialID: credentialID, expiresAt: grant.GetEnd().Time(), keyCheckedAt: time.Now(),
+		key:     grant.Key, grant: grant, credentialID: credentialID, expiresAt: grant.GetEnd().Time(), keyCheckedAt: time.Now(),
 	}
-	s.drafts, _ = lru.New[certificate.Hash, certificate.Request](maxDraftCount) // the size is positive
+	s.drafts, _ = lru.New[certificate.Hash, draft](maxDraftCount) // the size is positive
 	routes := s.newAPIRoutes()
 	routes.Handle("GET /api/identity", serveJSON(newReadContext, s.getIdentity))
 	routes.Handle("POST /api/drafts/action", serveJSON(newReadContext, s.draftAction))
@@ -129,7 +130,11 @@ type sessionStore struct {
 
 func hashToken(token string) certificate.Hash { return sha256.Sum256([]byte(token)) }
 
-func (s *portalSession) hasExpired() bool { return !s.client.Now().Before(s.expiresAt) }
+// hasExpired is also true if the portal's clock has been corrected to a time before the grant, which then issues no token.
+func (s *portalSession) hasExpired() bool {
+	now := s.client.Now()
+	return !now.Before(s.expiresAt) || !s.grant.Covers(certificate.TimestampOf(now))
+}
 
 // addSession returns the token of session. It removes the expired ones, and the oldest of a principal that has too many.
 func (s *sessionStore) addSession(session *portalSession) (token string) {

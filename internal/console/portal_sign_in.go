@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -101,6 +102,7 @@ func (p *Portal) startSignIn(request *http.Request) (any, error) {
 	if err := p.client.CheckClock(request.Context()); err != nil {
 		return nil, err
 	}
+	p.synchronizeClocks(request.Context())
 	// The grant must also cover a clock that is corrected backwards.
 	unsigned, err := auth.NewUnsignedSession(p.client.Council().ID(), certificate.TimestampOf(p.client.Now().Add(-auth.TokenWindow)))
 	if err != nil {
@@ -109,6 +111,17 @@ func (p *Portal) startSignIn(request *http.Request) (any, error) {
 	challenge := unsigned.Challenge()
 	p.signIns.Add(challenge, unsigned)
 	return challengeView{challenge[:]}, nil
+}
+
+// synchronizeClocks corrects both clients, since one dates a grant and both use it. Neither learns of a wrong clock from a token that it cannot issue.
+func (p *Portal) synchronizeClocks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout/2)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, councilClient := range []*client.Client{p.client, p.signInClient} {
+		group.Go(func() { _ = councilClient.SynchronizeClock(ctx) }) // a halted council may give no time, and the clock is usually right
+	}
+	group.Wait()
 }
 
 func (p *Portal) serveSignIn(writer http.ResponseWriter, request *http.Request) {

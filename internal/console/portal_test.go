@@ -240,7 +240,7 @@ func TestTypeDeclarationsMatchTheViews(t *testing.T) {
 	views := map[string]any{
 		"EntryText": entryView{}.Text, "EntryView": entryView{}, "StepView": stepView{}, "FleetView": client.FleetUse{}, "FailureView": describe.Failure{}, "CertificateView": certificateView{},
 		"DetailsView": detailsView{}, "SearchView": searchView{}, "Sample": sample{}, "MemberView": memberView{}, "SiteView": siteView{}, "Overview": overview{},
-		"IdentityView": identityView{}, "EnrollmentView": enrollmentView{}, "ChallengeView": challengeView{}, "AssertionBody": assertionBody{}, "SubmissionView": submissionView{},
+		"IdentityView": identityView{}, "EnrollmentView": enrollmentView{}, "ChallengeView": challengeView{}, "DraftView": draftView{}, "AssertionBody": assertionBody{}, "SubmissionView": submissionView{},
 	}
 	declarations := regexp.MustCompile(`interface (\w+)[^{]*\{([^}]*)\}`).FindAllStringSubmatch(string(require.Value(os.ReadFile("views.d.ts"))), -1)
 	require.Equal(t, "the number of interfaces", len(declarations), len(views))

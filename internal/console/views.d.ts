@@ -142,6 +142,10 @@ interface ChallengeView {
   challenge: string;
 }
 
+interface DraftView extends ChallengeView {
+  id: string;
+}
+
 interface AssertionBody {
   challenge: string;
   credential_id: string;

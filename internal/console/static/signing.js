@@ -1,52 +1,98 @@
 // The portal's forms that sign: a new request, and the response to a pending one.
 
-import { ResponseError, postJSON } from "./api.js";
-import { findDialog, findElement, setText } from "./dom.js";
+import { postJSON } from "./api.js";
+import { createElement, createField, findDialog, findElement, renderIfChanged, setText } from "./dom.js";
 import { findForm, handleForm } from "./forms.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
 import { signChallenge } from "./passkey.js";
+import { addUnanswered, findUnanswered, listUnanswered, removeUnanswered } from "./unanswered.js";
+
+/** @typedef {import("./unanswered.js").Submission} Submission */
 
 /** @type {Record<string, string>} */
 const CONFIRMATIONS = { approve: "Your approval is logged.", deny: "Your denial is logged.", cancel: "Your request is cancelled." };
 
-/** @type {IdentityView | undefined} */
-let identity;
+const FORM_IDS = { action: "request", response: "response" };
+
+/** @type {IdentityView} */
+let identity = { principal: "", credential_id: "" };
+
+// The ID of the submission for which each form waits.
+const awaitedIDs = { action: "", response: "" };
+
+const listUnknownOutcomes = () => listUnanswered(identity.principal).filter((submission) => submission.id !== awaitedIDs[submission.kind]);
+
+/** @param {string} index */
+const findUnknownResponse = (index) => listUnknownOutcomes().findLast((submission) => submission.content.index === index);
 
 /**
- * The signed drafts whose outcome is unknown, by their content. The same content is sent again
- * under the same ID, since a new draft could be approved as well.
- * @type {Map<string, AssertionBody>}
+ * Opens the form in which submission can be sent again.
+ * @param {Submission} submission
  */
-const unansweredDrafts = new Map();
+function showSubmission({ kind, content }) {
+  if (kind === "response") {
+    setParameters({ entry: String(content.index) });
+    return;
+  }
+  for (const [name, value] of Object.entries(content)) {
+    const field = /** @type {HTMLInputElement} */ (findForm("request").elements.namedItem(name));
+    if (typeof value === "boolean") field.checked = value;
+    else field.value = value;
+  }
+  setText("request-status", "Send it again unchanged to learn its outcome. That cannot make it count twice.", "muted");
+  findDialog("request-dialog").showModal();
+}
+
+/** @param {Submission} submission */
+function createNotice(submission) {
+  const { id, kind, content } = submission;
+  const [firstResource, ...others] = String(content.resources).trim().split("\n");
+  const subject = kind === "response" ? `${content.response} entry #${content.index}` : `${content.action} ${firstResource}${others.length ? " and others" : ""}`;
+  return createElement("div", { className: "card" }, createElement("span", { className: "warning" }, `The outcome of your request ${id} is unknown:`),
+    createField(subject), createElement("button", { onclick: () => showSubmission(submission) }, "Open to send it again"));
+}
+
+function renderUnknownOutcomes() {
+  const submissions = listUnknownOutcomes();
+  findElement("unknown-outcomes").hidden = submissions.length === 0;
+  renderIfChanged(findElement("unknown-outcomes"), submissions, () => submissions.map(createNotice));
+}
 
 /**
- * Has the portal draft a request, signs it, and returns its verified outcome.
- * @param {string} formID
- * @param {string} path
- * @param {object} content
+ * Has the portal draft a request, signs it, and returns its verified outcome. Only that answer ends an unknown
+ * outcome: an error status may come from a load balancer, and says nothing about an earlier attempt.
+ * @param {Submission["kind"]} kind
+ * @param {Submission["content"]} form
  * @returns {Promise<SubmissionView>}
  */
-async function signAndSubmit(formID, path, content) {
-  const key = JSON.stringify(content);
-  let assertion = unansweredDrafts.get(key);
-  if (!assertion) {
-    /** @type {ChallengeView} */
-    const { challenge } = await postJSON(path, content);
-    setText(`${formID}-status`, "Confirm with your passkey.", "muted");
-    assertion = await signChallenge(challenge, identity?.credential_id);
-  }
-  setText(`${formID}-status`, "Waiting for the council…", "muted");
-  unansweredDrafts.delete(key);
-  return postJSON("api/submit", assertion).catch((error) => {
-    if (error instanceof ResponseError && error.status < 500) throw error;
-    unansweredDrafts.set(key, assertion);
+async function signAndSubmit(kind, form) {
+  const statusID = `${FORM_IDS[kind]}-status`, earlier = findUnanswered(identity.principal, form), content = earlier?.content ?? form;
+  let sentID = earlier?.id;
+  try {
+    /** @type {DraftView} */
+    const draft = await postJSON(`api/drafts/${kind}`, { ...content, id: sentID });
+    setText(statusID, "Confirm with your passkey.", "muted");
+    const assertion = await signChallenge(draft.challenge, identity.credential_id);
+    addUnanswered(identity.principal, { id: draft.id, kind, content });
+    sentID = awaitedIDs[kind] = draft.id;
+    setText(statusID, "Waiting for the council…", "muted");
+    /** @type {SubmissionView} */
+    const submission = await postJSON("api/submit", assertion);
+    removeUnanswered(identity.principal, draft.id);
+    return submission;
+  } catch (error) {
+    if (!sentID || !(error instanceof Error)) throw error;
     throw new Error(`The outcome is unknown. ${error.message} Send it again unchanged, which cannot make it count twice.`);
-  });
+  } finally {
+    awaitedIDs[kind] = "";
+    renderUnknownOutcomes();
+  }
 }
 
 /** @param {Record<string, string>} fields */
 async function submitAction(fields) {
-  const submission = await signAndSubmit("request", "api/drafts/action", { ...fields, urgent: "urgent" in fields, break_glass: "break_glass" in fields });
+  const submission = await signAndSubmit("action", { ...fields, urgent: "urgent" in fields, break_glass: "break_glass" in fields });
+  if (submission.outcome === "refused") throw new Error(submission.explanation);
   if (submission.outcome === "denied") throw new Error(`Denied in entry #${submission.index}: ${submission.explanation}`);
   setText("request-status", "");
   findForm("request").reset();
@@ -56,15 +102,32 @@ async function submitAction(fields) {
 
 /**
  * @param {Record<string, string>} fields
- * @param {string} response
+ * @param {string} button is a response, or "retry" for the one whose outcome is unknown
  */
-async function submitResponse(fields, response) {
+async function submitResponse(fields, button) {
   const index = getParameter("entry");
-  const submission = await signAndSubmit("response", "api/drafts/response", { ...fields, index, response });
+  const content = button === "retry" ? findUnknownResponse(index)?.content : { ...fields, index, response: button };
+  if (!content) return; // another tab has learnt the outcome
+  const submission = await signAndSubmit("response", content);
   const subject = index === getParameter("entry") ? "" : `Entry #${index}: `;
+  if (submission.outcome === "refused") throw new Error(subject + submission.explanation);
   if (submission.outcome === "denied") throw new Error(`${subject}It did not count: ${submission.explanation}`);
-  setText("response-status", subject + CONFIRMATIONS[response], "good");
+  setText("response-status", subject + CONFIRMATIONS[String(content.response)], "good");
   findForm("response").reset();
+}
+
+/**
+ * Confirms each response with an unknown outcome that history shows to be accepted.
+ * @param {StepView[]} history
+ */
+function confirmLoggedResponses(history) {
+  for (const { id, kind, content } of listUnknownOutcomes()) {
+    if (kind === "response" && history.some((step) => step.id === id && step.principal === identity.principal && step.outcome === "accepted")) {
+      removeUnanswered(identity.principal, id);
+      setText("response-status", CONFIRMATIONS[String(content.response)], "good");
+      renderUnknownOutcomes();
+    }
+  }
 }
 
 /**
@@ -72,15 +135,19 @@ async function submitResponse(fields, response) {
  * @param {Omit<DetailsView, "certificate">} entry
  */
 export function offerResponses(entry) {
-  const isOpen = identity !== undefined && entry.kind === "action" && entry.outcome === "pending" && !entry.is_history_unknown;
+  if (!identity.principal) return false;
+  confirmLoggedResponses(entry.history ?? []);
+  const isOpen = entry.kind === "action" && entry.outcome === "pending" && !entry.is_history_unknown;
   const mayReview = isOpen && entry.review_command !== "";
   // A denial withdraws the reader's approval.
-  const mayDeny = mayReview || isOpen && (entry.history ?? []).some((step) => step.kind === "review" && step.principal === identity?.principal);
-  const mayCancel = isOpen && entry.principal === identity?.principal;
+  const mayDeny = mayReview || isOpen && (entry.history ?? []).some((step) => step.kind === "review" && step.principal === identity.principal);
+  const mayCancel = isOpen && entry.principal === identity.principal;
+  const mayRetry = findUnknownResponse(entry.index.slice(1)) !== undefined;
   findElement("approve").hidden = !mayReview;
   findElement("deny").hidden = !mayDeny;
   findElement("cancel").hidden = !mayCancel;
-  findElement("response").hidden = !mayDeny && !mayCancel;
+  findElement("retry").hidden = !mayRetry;
+  findElement("response").hidden = !mayDeny && !mayCancel && !mayRetry;
   return mayDeny || mayCancel;
 }
 
@@ -90,6 +157,8 @@ export function offerResponses(entry) {
  */
 export function startSigning(signedIn, refreshPage) {
   identity = signedIn;
+  renderUnknownOutcomes();
+  addEventListener("storage", renderUnknownOutcomes);
   findElement("new-request").hidden = false;
   findElement("new-request").addEventListener("click", () => findDialog("request-dialog").showModal());
   findElement("request-close").addEventListener("click", () => findDialog("request-dialog").close());
