@@ -191,31 +191,31 @@ func (o *Orderer) Observe(watch pacemaker.Watch) pacemaker.Observation {
 		}
 	}
 	since, cause := o.findOwedCut()
-	addWait(o.getOwedTime(max(since, watch.Since), watch.Until), cause)
+	addWait(o.getOwedTime(watch.GetStart(since), watch.Until), cause)
 	for held := range o.iterateUnnamed {
 		if !held.isTimed {
 			continue
 		}
 		// The QC is verified only when the leader is about to be late.
-		if wait := o.getOwedTime(max(o.getTimerStart(held), watch.Since), watch.Until); wait < o.timing.Late-peers.TickInterval || o.checkTimedQC(held) {
+		if wait := o.getOwedTime(watch.GetStart(o.getTimerStart(held)), watch.Until); wait < o.timing.Late-peers.TickInterval || o.checkTimedQC(held) {
 			addWait(wait, "a certified manifest is in no cut")
 		}
 	}
 	if since := o.findBlockedVote(); since != 0 {
-		wait := watch.Until - max(since, watch.Since, o.view.timers.committedAt) - 2*observed.BuildTime
+		wait := watch.Until - watch.GetStart(max(since, o.view.timers.committedAt)) - 2*observed.BuildTime
 		if o.hasNextCutExpired() { // as after an outage; only the votes that are on their way can still commit it
 			wait += o.timing.Late - 2*o.timing.Delay
 		}
 		addWait(wait, "members cannot vote for the leader's block")
 	}
 	if since := o.view.timers.excessAt; since != 0 {
-		addWait(watch.Until-max(since, watch.Since), "leader has cut beyond its window")
+		addWait(watch.Until-watch.GetStart(since), "leader has cut beyond its window")
 	}
 	if since := o.findLostBatch(); since != 0 {
-		addWait(watch.Until-max(since, watch.Since, o.view.timers.committedAt), "no peer has a batch that the leader has named")
+		addWait(watch.Until-watch.GetStart(max(since, o.view.timers.committedAt)), "no peer has a batch that the leader has named")
 	}
 	if since := o.findDeferral(); since != 0 {
-		addWait(o.getOwedTime(max(since, watch.Since), watch.Until), "leader keeps a rejoin or a redemption out of its blocks")
+		addWait(o.getOwedTime(watch.GetStart(since), watch.Until), "leader keeps a rejoin or a redemption out of its blocks")
 	}
 	return observed
 }

@@ -109,7 +109,7 @@ func (h *harness) runTick() {
 	h.peers.Tick()
 	h.watch = h.Tick()
 	if h.timedAt != 0 {
-		h.observed.Wait, h.observed.WaitCause = h.watch.Until-max(h.timedAt, h.watch.Since), "a timer ran out"
+		h.observed.Wait, h.observed.WaitCause = h.watch.Until-h.watch.GetStart(h.timedAt), "a timer ran out"
 	}
 	h.CheckLeader(h.watch, h.observed)
 	h.FollowComplaints()

@@ -46,6 +46,7 @@ type Pacemaker struct {
 	// votingSince is when the member began to vote, or 0. watchingSince is when it
 	// last started to run, vote and hear a quorum.
 	votingSince, watchingSince time.Duration
+	interruptions              []interruption
 	// At sampledAt an honest peer had committed sampledHeight. caughtUpAt is the
 	// time of the last such sample that this member has reached.
 	sampledAt, caughtUpAt time.Duration
@@ -153,18 +154,6 @@ func (p *Pacemaker) ObserveCommit(arrivedAt time.Duration) {
 	p.tenure.hasCommitted = p.tenure.hasCommitted || p.core.HasViewCommitted()
 }
 
-// Watch is the time in which a member can judge its leader.
-type Watch struct {
-	// Since is when the member last started to run, vote and hear a quorum.
-	Since time.Duration
-	// Until is the last time at which it is known to have missed no commit that its peers report.
-	Until time.Duration
-	// IsQuorumHeard is false in a partition or a congested network, or with too many observers, when no leader could commit.
-	IsQuorumHeard bool
-	// elapsed is the time since the previous tick.
-	elapsed time.Duration
-}
-
 // Tick updates the timeouts, after peers.Tracker.Tick. The caller then passes the result to CheckLeader.
 func (p *Pacemaker) Tick() Watch {
 	p.updateTimeouts()
@@ -176,15 +165,13 @@ func (p *Pacemaker) Tick() Watch {
 	if p.votingSince == 0 && p.core.IsVoting() {
 		p.votingSince = p.now
 	}
-	// A long gap between two ticks shows that this process did not run, so that the silence it saw was its own.
-	if watch.elapsed > 2*peers.HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
-		p.watchingSince = p.now
-	}
+	p.recordInterruption(watch)
 	p.updateCatchUp()
 	p.lowerBackoff()
 	p.discountAbsences()
 	p.updateSites()
 	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
+	watch.interruptions, watch.allowance = p.interruptions, interruptionLateCount*p.timeouts.Late
 	return watch
 }
 
