@@ -7,6 +7,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // builderState is the result of the last block that this member has built in the view.
@@ -24,6 +25,7 @@ type parsedCut struct {
 	// isFinished reports that the cut's own job has set inline. Other jobs may still be parsing batches.
 	isFinished bool
 	inline     []state.Source
+	overdue    *state.Candidates
 }
 
 // buildBlocks builds each block whose inputs are verified, and starts the jobs for the next ones.
@@ -77,6 +79,9 @@ func (o *Orderer) startParsing(held *heldCut) bool {
 	}
 	held.parsed = parsedCut{isStarted: true, manifests: manifests}
 	job := &Job{cut: held, seenKeys: &o.view.seenKeys, forecast: state.Forecast{HasBacklog: o.view.builder.hasBacklog}}
+	if overdue := held.message.Overdue; len(overdue) > 0 {
+		job.groups = append(job.groups, jobGroup{inputs: wire.Inputs{overdue}, isEager: true, isOverdue: true})
+	}
 	for _, group := range held.message.Inline {
 		job.groups = append(job.groups, jobGroup{origin: group.Origin, inputs: group.Inputs, isEager: true})
 	}
@@ -99,6 +104,10 @@ func (o *Orderer) startParsing(held *heldCut) bool {
 // finishParsing penalizes the origin of a forgery.
 func (o *Orderer) finishParsing(job *Job) {
 	for _, group := range job.groups {
+		if group.isOverdue { // its sender has judged it by another state
+			job.cut.parsed.overdue = group.candidates
+			continue
+		}
 		if group.batch != nil {
 			group.batch.candidates = group.candidates
 		} else {
@@ -140,7 +149,7 @@ func (o *Orderer) penalizeDroppedSources(held *heldCut, selection *state.Selecti
 func (c *heldCut) makeDraft(head consensus.Head) *state.Draft {
 	cut := c.message
 	draft := &state.Draft{
-		Height: cut.Height, Block: head.GetChildContext(cut.Time), Sources: slices.Clone(c.parsed.inline),
+		Height: cut.Height, Block: head.GetChildContext(cut.Time), Sources: slices.Clone(c.parsed.inline), Overdue: c.parsed.overdue,
 		DefersRejoins: cut.DefersRejoins, DefersRedemptions: cut.DefersRedemptions, InheritedPart: cut.InheritedPart,
 	}
 	for _, manifest := range c.parsed.manifests {

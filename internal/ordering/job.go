@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/deadline"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -12,14 +13,16 @@ import (
 const (
 	// maxKindJobCount is the number of jobs of each kind that may be in flight: those that parse a cut, and those that verify a selection.
 	maxKindJobCount = 2
-	// MaxJobCount is the most jobs that a host has to queue.
-	MaxJobCount = 2 * maxKindJobCount
+	// MaxJobCount is the most jobs that a host has to queue. One is for Job.Check.
+	MaxJobCount = 2*maxKindJobCount + 1
 	// minSplitCount is the number of inputs from which a selection is verified in two jobs. A smaller batch costs up to twice as much for each signature.
 	minSplitCount = 512
 )
 
 // Job is the work on inputs that does not run on the consensus goroutine.
 type Job struct {
+	// Check, unless it is nil, is all the work. Such a job is not for Orderer.FinishJob.
+	Check *deadline.Check
 	// groups are to be parsed. They are those of cut, which is nil if the job verifies a selection.
 	groups   []jobGroup
 	cut      *heldCut
@@ -30,12 +33,13 @@ type Job struct {
 	startedAt time.Duration
 }
 
-// jobGroup is one batch, or one inline group, for which batch is nil.
+// jobGroup is one batch, one inline group or a cut's overdue input. For the last two, batch is nil.
 type jobGroup struct {
 	origin     certificate.MemberID
 	inputs     wire.Inputs
 	batch      *heldBatch
 	isEager    bool
+	isOverdue  bool
 	candidates *state.Candidates
 	// workIndex is the group's index in the job's work, if isEager.
 	workIndex int
@@ -57,6 +61,10 @@ func (j *Job) GetStartTime() time.Duration { return j.startedAt }
 
 // Run does the work. It is safe to call on any goroutine, once.
 func (j *Job) Run(machine *state.Machine) {
+	if j.Check != nil {
+		j.Check.Run(machine)
+		return
+	}
 	for i := range j.groups {
 		group := &j.groups[i]
 		candidates, inputs := state.ParseCandidates(group.inputs)

@@ -139,7 +139,8 @@ func (o *Orderer) makeCut() {
 		DefersRejoins: o.now-o.view.startedAt < rejoinCutAge*o.timing.Late, DefersRedemptions: !o.host.MayRedeem(),
 	}
 	isDemanded, builder := height < leader.demandedHeight, &o.view.builder
-	isDue := leader.last == nil || isLoading || isDemanded || builder.hasBacklog || len(leader.inline) > 0 || o.now >= leader.lastAt+peers.IdleBlockInterval ||
+	isDue := leader.last == nil || isLoading || isDemanded || builder.hasBacklog || len(leader.inline) > 0 || o.overdue.count > 0 ||
+		o.now >= leader.lastAt+peers.IdleBlockInterval ||
 		builder.hasDeferredRejoin && leader.last.DefersRejoins != cut.DefersRejoins ||
 		builder.hasDeferredRedemption && leader.last.DefersRedemptions != cut.DefersRedemptions
 	if isDemanded || builder.isFull { // waiting cannot make a full block larger, and would cap throughput
@@ -186,6 +187,7 @@ func (o *Orderer) listEntries() (entries []wire.Entry) {
 func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 	leader := &o.view.leader
 	cut.Inline, cut.InheritedPart = leader.takeInline(), o.config.Machine.GetNextInheritedPart()
+	cut.Overdue = o.overdue.take(cut.Height)
 	signature, hasKey := o.host.SignOrdering(cut.Hash())
 	if !hasKey {
 		return

@@ -117,6 +117,7 @@ type Orderer struct {
 	nextForwardAt time.Duration
 	progress      progressState
 	jobs          jobState
+	overdue       overdueQueue
 	failure       error
 }
 
@@ -208,6 +209,8 @@ func (o *Orderer) Receive(from certificate.MemberID, message wire.Message) {
 		o.compareCuts(from, message)
 	case *wire.Forward:
 		o.receiveForward(from, message.Inputs)
+	case *wire.OverdueForward:
+		o.overdue.add(o.now, from, message)
 	case *wire.Manifest:
 		o.receiveManifest(from, message)
 	case *wire.Batch:

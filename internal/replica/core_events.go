@@ -47,6 +47,7 @@ func (r *Replica) observeView(cause pacemaker.ViewCause) {
 	r.pacemaker.ObserveView(cause)
 	r.updateTiming()
 	r.orderer.StartView()
+	r.deadline.ObserveView(cause == pacemaker.SealCommitted)
 	r.router.ResetView()
 	r.nextHeartbeatAt, r.viewStartedAt, r.isViewCounted = r.now, r.now, isNewEpoch
 	if !r.core.IsSealStored() && isNewEpoch {
@@ -67,6 +68,7 @@ func (r *Replica) observeCommit(commit *consensus.Commit) {
 	r.trackDiscontinuity(commit)
 	r.pacemaker.ObserveCommit(commit.ArrivalTimes[len(commit.ArrivalTimes)-1])
 	r.orderer.ObserveCommit(commit)
+	r.deadline.ObserveCommit(commit.Ordered)
 	if !r.isViewCounted && r.core.HasViewCommitted() {
 		r.installedViewCount, r.isViewCounted = r.installedViewCount+1, true
 	}

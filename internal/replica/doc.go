@@ -1,6 +1,6 @@
 // Package replica joins the deterministic parts of a member: the voting core (package
 // consensus), the peers' liveness (peers), the timers (pacemaker), the inputs (mempool), their way
-// into blocks (ordering) and the routes (relay). It adds the heartbeats and the repair of lost messages.
+// into blocks (ordering), the rule for overdue ones (deadline) and the routes (relay). It adds the heartbeats and the repair of lost messages.
 //
 // A Replica has no goroutine, clock, socket or file of its own. Its caller
 // reports events (Receive, Submit, SetConnected, and the Finish methods)

@@ -85,7 +85,7 @@ func (r *Replica) describePosition() wire.Heartbeat {
 	heartbeat := wire.Heartbeat{
 		State: r.core.State(), Availability: r.peers.Availability(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
 		IsIdle: r.peers.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Fence: r.core.GetFence(),
-		Watermark: r.core.SignWatermark(),
+		Watermark: r.core.SignWatermark(), HasMissedDeadline: r.deadline.HasMissedDeadline(),
 	}
 	r.orderer.FillHeartbeat(&heartbeat)
 	if vote := r.signer.Released().Prepare; r.core.IsInView(vote) {

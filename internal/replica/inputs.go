@@ -81,6 +81,10 @@ func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
 // FinishJob reports that a job of Host.StartJob has run.
 func (r *Replica) FinishJob(now clock.Reading, job *ordering.Job) {
 	r.setTime(now)
+	if job.Check != nil {
+		r.deadline.FinishCheck(r.now, job.Check)
+		return
+	}
 	work := job.GetWork()
 	r.observeVerification(work.Cost+job.CountParsed()/parsedPerUnit, work.ChangeSetCost, job.GetStartTime())
 	r.orderer.FinishJob(job)

@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/deadline"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/ordering"
@@ -40,6 +41,7 @@ type Replica struct {
 	pacemaker *pacemaker.Pacemaker
 	pool      *mempool.Pool
 	orderer   *ordering.Orderer
+	deadline  *deadline.Tracker
 	router    *relay.Router
 
 	// connectedPeers has every peer that was ever connected, member or not.
@@ -79,6 +81,7 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 	r.orderer = ordering.New(ordering.Config{
 		CouncilID: config.CouncilID, Self: r.self, Machine: config.Machine, Verify: config.Verify, Core: r.core, Pool: r.pool, Host: (*orderingHost)(r),
 	})
+	r.deadline = deadline.New(r.self, r.core, r.peers, (*deadlineHost)(r))
 	r.router = relay.New(r.self, r.core, r.peers, r.pacemaker.HasLeaderCommitted, r.host)
 	r.resumeFromStore()
 	return r, r.getFailure()
@@ -136,6 +139,8 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	case *wire.Cut:
 		r.router.ObserveCut(from, message)
 		r.orderer.Receive(from, message)
+	case *wire.OverdueOffer:
+		r.deadline.ReceiveOffer(from, message)
 	case *wire.BlockRequest:
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:
@@ -246,6 +251,7 @@ func (r *Replica) tick() {
 	if !r.core.IsSuspended() {
 		r.orderer.Tick()
 		observed = r.orderer.Observe(watch)
+		r.tickDeadline(watch, &observed)
 		r.requestCommitQCs()
 		r.submitEvidence()
 	}

@@ -58,6 +58,8 @@ type Draft struct {
 	Sources                          []Source
 	DefersRejoins, DefersRedemptions bool
 	InheritedPart                    []byte
+	// Overdue is nil, or has the one input that the block takes first.
+	Overdue *Candidates
 }
 
 // Selection is the inputs that a block may hold.
@@ -71,6 +73,8 @@ type Selection struct {
 
 	draft  *Draft
 	parent *Layer
+	// overdue is that of the draft if the state allows it, or nil.
+	overdue *Input
 	// queues has each principal with a selected input.
 	queues []*principalQueue
 	// turns has one element for each input. A turn stands for the next of its queue's selected inputs.
@@ -208,6 +212,7 @@ func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
 	for source, isLimited := range s.isLimited {
 		s.isTruncated = s.isTruncated || isLimited && !s.isDropped[source]
 	}
+	s.selectOverdue()
 	clear(s.groupIndexes)
 	s.takeTurns(&queues, 2, func(queue *principalQueue) bool {
 		s.requestVerification(&s.Next, queue)

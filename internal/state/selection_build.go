@@ -38,6 +38,9 @@ type selectionBuilder struct {
 // state has reached a rules version that this program lacks.
 func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
 	var inputs []*Input
+	if selection.overdue != nil {
+		inputs = append(inputs, selection.overdue)
+	}
 	queues := selection.queues
 	for _, queue := range queues {
 		inputs = append(inputs, queue.selected...)
@@ -54,7 +57,8 @@ func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
 	}
 	e.addSystemEntries()
 	b := &selectionBuilder{executor: e, executed: make([]*Input, 0, len(inputs))}
-	if selection.draft.Height%largeTurnInterval == 0 {
+	hasLargeInput := b.orderOverdue(selection.overdue, selection.draft.Height)
+	if selection.draft.Height%largeTurnInterval == 0 && !hasLargeInput {
 		b.orderLargeInput(queues, selection.draft.Height)
 	}
 	b.orderBaseCharges(selection.turns)

@@ -63,7 +63,9 @@ type Heartbeat struct {
 	HasBase bool
 	// IsIdle reports that the sender has no work. Two idle members omit heartbeats that repeat the last.
 	IsIdle bool
-	Route  Route
+	// HasMissedDeadline reports that the leader of View has not had the input of the sender's OverdueForward committed in time.
+	HasMissedDeadline bool
+	Route             Route
 	// These ask the addressee for direct copies of the votes that its relay bundles.
 	NeedsPrepareVotes, NeedsCommitVotes bool
 	CommittedHeight                     uint64
@@ -99,6 +101,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.NeedsPrepareVotes)
 	codec.AddBool(builder, m.NeedsCommitVotes)
 	codec.AddBool(builder, m.IsIdle)
+	codec.AddBool(builder, m.HasMissedDeadline)
 	for _, value := range [...]uint64{
 		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight, m.CutHeight, m.Fence,
 		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay),
@@ -115,7 +118,8 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 		codec.ReadByte(input, &m.Availability) && m.Availability <= AvailabilityStopping && codec.ReadBool(input, &m.HasBase) &&
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
 		codec.ReadBool(input, &m.NeedsPrepareVotes) && codec.ReadBool(input, &m.NeedsCommitVotes) &&
-		codec.ReadBool(input, &m.IsIdle) && input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
+		codec.ReadBool(input, &m.IsIdle) && codec.ReadBool(input, &m.HasMissedDeadline) &&
+		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) && input.ReadUint64(&m.CutHeight) && input.ReadUint64(&m.Fence) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
 		codec.ReadInt64(input, &m.WriteDelay) && input.ReadUint32(&m.BlockCost) && input.CopyBytes(m.NextCutHash[:]) &&

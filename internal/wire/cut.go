@@ -49,6 +49,8 @@ type Cut struct {
 	// Entries and Inline are in the order of their origins, and name none twice.
 	Entries []Entry
 	Inline  []InlineGroup
+	// Overdue is the input of one OverdueForward, or empty.
+	Overdue []byte
 	// InheritedPart is the next part of a successor council's inherited state, or empty.
 	InheritedPart []byte
 	// Signature is the leader's, of Hash.
@@ -71,6 +73,7 @@ func (m *Cut) writeSigned(builder *cryptobyte.Builder) {
 		builder.AddUint8(uint8(group.Origin))
 		group.Inputs.write(builder)
 	})
+	codec.AddBytes24(builder, m.Overdue)
 	codec.AddBytes24(builder, m.InheritedPart)
 }
 
@@ -90,7 +93,7 @@ func (m *Cut) read(input *cryptobyte.String) bool {
 		codec.ReadBool(input, &m.DefersRejoins) && codec.ReadBool(input, &m.DefersRedemptions) &&
 		codec.ReadList(input, &m.Entries, certificate.MaxMemberCount, (*Entry).read) &&
 		codec.ReadList(input, &m.Inline, certificate.MaxMemberCount, readGroup) &&
-		codec.ReadBytes24(input, &m.InheritedPart) && input.CopyBytes(m.Signature[:]) && m.isSorted()
+		readOverdueInput(input, &m.Overdue) && codec.ReadBytes24(input, &m.InheritedPart) && input.CopyBytes(m.Signature[:]) && m.isSorted()
 }
 
 // areEntriesSorted reports that the origins are distinct and ascending.

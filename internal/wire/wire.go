@@ -57,6 +57,8 @@ const (
 	typeCutRequest
 	typeManifestRequest
 	typeBatchRequest
+	typeOverdueOffer
+	typeOverdueForward
 )
 
 var constructors = map[messageType]func() Message{
@@ -70,6 +72,8 @@ var constructors = map[messageType]func() Message{
 	typeCutRequest:      func() Message { return new(CutRequest) },
 	typeManifestRequest: func() Message { return new(ManifestRequest) },
 	typeBatchRequest:    func() Message { return new(BatchRequest) },
+	typeOverdueOffer:    func() Message { return new(OverdueOffer) },
+	typeOverdueForward:  func() Message { return new(OverdueForward) },
 	typeVotes:           func() Message { return new(Votes) },
 	typeQC:              func() Message { return new(QC) },
 	typeViewChange:      func() Message { return new(ViewChange) },
@@ -102,7 +106,7 @@ func EstimateSize(message Message) int {
 	size := 2 * statementSize
 	switch message := message.(type) {
 	case *Cut:
-		size += len(message.InheritedPart) + (10+len(certificate.Hash{}))*len(message.Entries)
+		size += len(message.Overdue) + len(message.InheritedPart) + (10+len(certificate.Hash{}))*len(message.Entries)
 		for _, group := range message.Inline {
 			size += 3 + group.Inputs.countBytes()
 		}
@@ -114,6 +118,10 @@ func EstimateSize(message Message) int {
 		size += message.Inputs.countBytes()
 	case *Batch:
 		size += message.Inputs.countBytes()
+	case *OverdueOffer:
+		size += len(message.Input)
+	case *OverdueForward:
+		size += len(message.Input)
 	case *ManifestQC:
 		size += (1 + len(certificate.Signature{})) * len(message.Signatures)
 	case *Votes:

@@ -33,11 +33,11 @@ func makeSamples() []Message {
 		&Heartbeat{
 			State: StateObserver, Availability: AvailabilityStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5, Fence: 13,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, CutHeight: 10, NextCutHash: certificate.Hash{14}, BlockCost: 11, Watermark: &watermark,
-			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true,
+			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true, HasMissedDeadline: true,
 		},
 		&Cut{
 			ViewID: view, Height: 3, Time: 4, DefersRejoins: true, DefersRedemptions: true, Entries: []Entry{manifest.GetEntry(), {Origin: 9, Sequence: 1}},
-			Inline: []InlineGroup{{Origin: 1, Inputs: inputs}}, InheritedPart: []byte{5}, Signature: certificate.Signature{6},
+			Inline: []InlineGroup{{Origin: 1, Inputs: inputs}}, Overdue: []byte{7}, InheritedPart: []byte{5}, Signature: certificate.Signature{6},
 		},
 		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}, DefersCommit: true},
 		&QC{QC: *qc},
@@ -64,6 +64,8 @@ func makeSamples() []Message {
 		&CutRequest{ViewID: view, AboveHeight: 3, DemandedHeight: 4, Timed: []Entry{{Origin: 2, Sequence: 5}}},
 		&ManifestRequest{Entry: manifest.GetEntry()},
 		&BatchRequest{Origin: 3, ID: batch.GetID()},
+		&OverdueOffer{Input: []byte{1, 2}},
+		&OverdueForward{Input: []byte{1, 2}, IsCostly: true},
 	}
 }
 
@@ -93,6 +95,8 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 	malformed := [][]byte{
 		{version, 0}, {version, 255},
 		Encode(&Heartbeat{State: StateObserver + 1}),
+		Encode(&OverdueOffer{}), Encode(&OverdueOffer{Input: make([]byte, MaxOverdueSize+1)}),
+		Encode(&OverdueForward{}), Encode(&OverdueForward{Input: make([]byte, MaxOverdueSize+1)}), Encode(&Cut{Overdue: make([]byte, MaxOverdueSize+1)}),
 		Encode(&Heartbeat{Echo: -1}),
 		Encode(&Forward{Inputs: make(Inputs, MaxInlineSize+1)}),
 		Encode(&Batch{Inputs: Inputs{make([]byte, MaxBatchSize*UnitSize+1)}}),

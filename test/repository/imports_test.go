@@ -49,7 +49,7 @@ const (
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
 	storagePackages   = formatPackages + "internal/ledger/segment internal/ledger/logstore internal/disk "
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
-	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/ordering internal/relay internal/replica "
+	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/deadline internal/mempool internal/ordering internal/relay internal/replica "
 	listenerPackages  = consensusPackages + "internal/roundrobin internal/mempool internal/admission internal/auth internal/wait internal/transport/nonblock proto/... "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/admission internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
@@ -71,9 +71,9 @@ var layers = []layer{
 	{"internal/wal internal/signer", signerPackages},
 	{"internal/transport", formatPackages + "internal/auth internal/wait internal/resolver internal/transport/nonblock"},
 	{"internal/consensus internal/peers", consensusPackages},
-	{"internal/pacemaker internal/relay", consensusPackages + "internal/peers"},
+	{"internal/pacemaker internal/deadline internal/relay", consensusPackages + "internal/peers"},
 	{"internal/mempool", consensusPackages + "internal/roundrobin"},
-	{"internal/ordering", consensusPackages + "internal/roundrobin internal/mempool internal/peers internal/pacemaker"},
+	{"internal/ordering", consensusPackages + "internal/roundrobin internal/mempool internal/peers internal/pacemaker internal/deadline"},
 	{"internal/admission", consensusPackages + "internal/roundrobin internal/mempool"},
 	{"internal/ledger/segment", formatPackages + "internal/disk"},
 	{"internal/ledger/logstore", storagePackages},

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+const (
+	// MaxOverdueSize, in bytes, holds the largest input: a request and its proof.
+	MaxOverdueSize = 2*certificate.MaxEncodedRequestSize + 5
+	// OverdueForwardInterval is the least time between two OverdueForward messages of one member.
+	OverdueForwardInterval = 100 * time.Millisecond
+)
+
+// readOverdueInput accepts an empty input.
+func readOverdueInput(input *cryptobyte.String, out *[]byte) bool {
+	return codec.ReadBytes24(input, out) && len(*out) <= MaxOverdueSize
+}
+
+// OverdueOffer asks every member to time the leader on the sender's oldest input. Package deadline has the rule.
+type OverdueOffer struct {
+	Input []byte
+}
+
+func (*OverdueOffer) messageType() messageType            { return typeOverdueOffer }
+func (m *OverdueOffer) write(builder *cryptobyte.Builder) { codec.AddBytes24(builder, m.Input) }
+
+func (m *OverdueOffer) read(input *cryptobyte.String) bool {
+	return readOverdueInput(input, &m.Input) && len(m.Input) > 0
+}
+
+// OverdueForward tells the leader the input on which the sender times it, and replaces the sender's earlier one.
+type OverdueForward struct {
+	Input []byte
+	// IsCostly reports that only the blocks at some heights take the input first.
+	IsCostly bool
+}
+
+func (*OverdueForward) messageType() messageType { return typeOverdueForward }
+
+func (m *OverdueForward) write(builder *cryptobyte.Builder) {
+	codec.AddBytes24(builder, m.Input)
+	codec.AddBool(builder, m.IsCostly)
+}
+
+func (m *OverdueForward) read(input *cryptobyte.String) bool {
+	return readOverdueInput(input, &m.Input) && len(m.Input) > 0 && codec.ReadBool(input, &m.IsCostly)
+}
