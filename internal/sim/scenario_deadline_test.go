@@ -200,6 +200,30 @@ func TestSlowBlocksMissNoDeadline(t *testing.T) {
 	s.requireFirstLeader()
 }
 
+// Only the votes are slow, so T stays at its minimum while the leader's window is full. Two Byzantine members take the turns ahead of the honest ones.
+func TestSlowVotesMissNoDeadline(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7, 1, 2)
+	s.repeatEvery(100*time.Millisecond, func() {
+		for _, byzantine := range s.nodes[1:3] {
+			s.send(byzantine, &wire.OverdueForward{Input: []byte{byte(byzantine.id)}, IsCostly: true}, s.nodes[0])
+		}
+	})
+	origin, heartbeats := s.nodes[3], recordMessages[*wire.Heartbeat](s, s.nodes...)
+	s.defeatFastPath(origin)
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+		if isMessageOfType[*wire.Votes](from, to, message) {
+			return 450 * time.Millisecond
+		}
+		return 0
+	}})
+	s.offerLoad(10*time.Millisecond, s.nodes[:1])
+	s.runFor(time.Second)
+	s.requireOrderedAfterOffer(s.createInputs(1, costlyPaddingSize)[0], origin, 5*time.Second)
+	s.require(countMissedDeadlines(heartbeats) == 0, "no missed deadline")
+	s.requireFirstLeader()
+}
+
 // startTimers has the followers time member 0 on a new request of member 1. Member 0 learns of it only from their next forwards.
 func (s scenario) startTimers() *certificate.Request {
 	s.t.Helper()

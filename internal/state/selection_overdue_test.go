@@ -109,3 +109,10 @@ func TestCheckOverdueAgreesWithTheBlock(t *testing.T) {
 		})
 	}
 }
+
+// A block with that request would be valid under these rules, and its denial would use up the ID.
+func TestOverdueInputOfARevokedKeyIsLeftOutUnderRules3(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules3, changeKeys(certificate.ChangeRevoke, "ann", "ann"))
+	_, keys := h.commitDraft(h.makeOverdueDraft(1, h.sign("ann", openGate)))
+	require.Equal(t, "the number of ordered inputs", len(keys), 0)
+}

@@ -12,11 +12,15 @@ import (
 // maxCensoredBatchCount exceeds the batches that all origins list at one time.
 const maxCensoredBatchCount = 4096
 
-// censorIncoming removes the censored inputs from a Forward, and reports false for the QC of a manifest that has one.
+// censorIncoming removes the censored inputs from a Forward, and reports false for an overdue one, or the QC of a manifest that has one.
 func (b *Behavior) censorIncoming(message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Forward:
 		message.Inputs = slices.DeleteFunc(message.Inputs, b.isEncodingCensored)
+	case *wire.OverdueOffer:
+		return !b.isEncodingCensored(message.Input)
+	case *wire.OverdueForward:
+		return !b.isEncodingCensored(message.Input)
 	case *wire.Batch:
 		if slices.ContainsFunc(message.Inputs, b.isEncodingCensored) {
 			b.censoredBatches.Add(message.GetID(), struct{}{})
