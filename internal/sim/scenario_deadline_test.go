@@ -325,7 +325,9 @@ func TestHostileOffersReplaceNoCorrectLeaderAndDelayNoRequest(t *testing.T) {
 			s.useNationalWAN()
 			honest, makeNext := s.nodes[:5], prepare(s)
 			cuts, heartbeats := recordMessages[*wire.Cut](s, s.nodes[0]), recordMessages[*wire.Heartbeat](s, honest...)
-			s.rewriteHeartbeats(func(heartbeat *wire.Heartbeat) { heartbeat.HasMissedDeadline, heartbeat.TargetView = true, heartbeat.View+1 })
+			s.rewriteHeartbeats(func(heartbeat *wire.Heartbeat) {
+				heartbeat.HasMissedDeadline, heartbeat.TargetView = true, heartbeat.View+1
+			})
 			s.repeatEvery(100*time.Millisecond, func() {
 				for _, byzantine := range s.nodes[5:] {
 					for _, follower := range honest[1:] {
@@ -349,7 +351,9 @@ func TestMissedDeadlinesOfAMinorityReplaceNoLeader(t *testing.T) {
 	misled := s.nodes[3:5]
 	heartbeats := recordMessages[*wire.Heartbeat](s, misled...)
 	s.dropMessages(isMessageOfType[*wire.OverdueForward])
-	s.rewriteHeartbeats(func(heartbeat *wire.Heartbeat) { heartbeat.HasMissedDeadline, heartbeat.TargetView = true, heartbeat.View+1 })
+	s.rewriteHeartbeats(func(heartbeat *wire.Heartbeat) {
+		heartbeat.HasMissedDeadline, heartbeat.TargetView = true, heartbeat.View+1
+	})
 	s.send(s.nodes[6], &wire.OverdueOffer{Input: s.createAction(s.clients.engineers[0]).Encode()}, misled...)
 	s.runFor(5 * deadlineDuration)
 	s.require(countMissedDeadlines(heartbeats) > 0, "missed deadlines")

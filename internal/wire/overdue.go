@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// MaxOverdueSize, in bytes, holds the largest input: a request and its proof.
+	// MaxOverdueSize is the size in bytes of the largest input: a request and its proof.
 	MaxOverdueSize = 2*certificate.MaxEncodedRequestSize + 5
 	// OverdueForwardInterval is the least time between two OverdueForward messages of one member.
 	OverdueForwardInterval = 100 * time.Millisecond
