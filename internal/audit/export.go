@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -68,7 +69,7 @@ func (r *Reader) Export(ctx context.Context, options ExportOptions) (*ExportResu
 	}
 	task := describeTask("export "+string(options.Format), options.Filter)
 	e := &exporter{ExportOptions: options, reader: r, linker: r.newLinker(&options.Filter), file: stateFile[cursor]{options.CursorPath, r.config.Council().ID(), task}}
-	err := e.open()
+	err := e.open(ctx)
 	if e.output != nil {
 		defer e.output.File.Close() //nolint:errcheck // every write has been synced
 	}
@@ -85,9 +86,12 @@ func (r *Reader) Export(ctx context.Context, options ExportOptions) (*ExportResu
 }
 
 // open loads the cursor and opens the output file, and says what may be repeated or missing.
-func (e *exporter) open() (err error) {
+func (e *exporter) open(ctx context.Context) (err error) {
 	e.cursor, err = e.file.load()
 	if err != nil {
+		return err
+	}
+	if err := e.checkSuffixRetained(ctx); err != nil {
 		return err
 	}
 	warn := func(format string, arguments ...any) { e.reader.config.OnWarning(fmt.Errorf(format, arguments...)) }
@@ -125,6 +129,29 @@ func (e *exporter) open() (err error) {
 		return err
 	}
 	return e.file.save(e.cursor)
+}
+
+// checkSuffixRetained fails if the output has bytes after the cursor, which open removes, and the council has deleted their entries.
+func (e *exporter) checkSuffixRetained(ctx context.Context) error {
+	if e.cursor == nil || e.cursor.Next.Height == 0 || e.OutputPath == "" {
+		return nil
+	}
+	if info, err := os.Stat(e.OutputPath); err != nil || info.Size() <= e.cursor.OutputSize {
+		return nil //nolint:nilerr // OpenOutputFile reports the error
+	}
+	for {
+		tip, err := e.reader.fetchTipForRange(ctx, e.Filter.Range)
+		if err == nil {
+			err = e.reader.checkNotDeleted(ctx, tip, e.cursor.Next.LogSize)
+		}
+		if !e.Follow || !errors.Is(err, ErrNoSource) {
+			return err
+		}
+		e.reader.config.OnWarning(err)
+		if err := wait.Sleep(ctx, followInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (e *exporter) countColumns() int {

@@ -3,12 +3,9 @@ package audit
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +36,8 @@ type ParquetExport struct {
 	filter    logrecord.Filter
 	file      stateFile[parquetCursor]
 	schedule  recheckSchedule
+	// removalWarning is for the missing files of deleted entries.
+	removalWarning sync.Once
 	*fileLock
 
 	// mutex guards the fields below while parts are written.
@@ -52,6 +51,8 @@ type parquetCursor struct {
 	LogSize uint64                 `json:"log_size"`
 	Root    certificate.Hash       `json:"root"`
 	Parts   map[uint64]parquetPart `json:"parts"`
+	// EndIndex is the index before which a range with a time limit ends, once the log has reached that time.
+	EndIndex uint64 `json:"end,omitzero"`
 }
 
 type parquetPart struct {
@@ -92,21 +93,36 @@ func (r *Reader) OpenParquetExport(path string, filter logrecord.Filter) (_ *Par
 
 // Update writes the parts that are new or have grown. The first call, and later
 // ones from time to time, also write again those with a missing or changed file.
+// If the council has deleted the entries of such a part, it writes the other parts, and returns ErrDeleted.
 func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*ExportResult, error) {
 	r := e.reader
 	tip, err := r.fetchTipForRange(ctx, e.filter.Range)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.followTip(ctx, tip); err != nil {
-		return nil, err
+	if err := e.checkNoGap(ctx, tip); err != nil {
+		return nil, fmt.Errorf("%s: %w", e.directory, err)
 	}
-	if err := e.schedule.runIfDue(func() error { return e.forgetDamagedParts(ctx) }); err != nil {
+	if err := e.followTip(ctx, tip); err != nil {
 		return nil, err
 	}
 	start, end, err := r.findBounds(ctx, tip, e.filter.Range)
 	if err != nil {
 		return nil, err
+	}
+	if !e.filter.Until.IsZero() && e.filter.IsEndedBy(tip.LogSize, tip.Time) && end.LogSize > r.getStart().LogSize {
+		e.cursor.EndIndex = end.LogSize
+	}
+	var failures map[uint64][]fileFailure
+	if err := e.schedule.runIfDue(func() (err error) {
+		failures, err = e.findDamagedFiles(ctx)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	isRepairable, lossErr := e.classifyDamage(failures)
+	if len(isRepairable) > 0 { // the repair may fail
+		e.schedule = recheckSchedule{}
 	}
 	var parts []logrecord.Range
 	var totalCount uint64
@@ -117,9 +133,10 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 		if isOutdated {
 			outdatedCount++
 		}
-		if isOutdated || written.ToIndex < part.ToIndex {
+		isIncomplete := written.ToIndex < part.ToIndex || e.getFirstIndex(index>>bits) > max(part.FromIndex, e.filter.FromIndex)
+		if isOutdated || isIncomplete || isRepairable[index>>bits] {
 			// Writing the part again would drop the rows that the council has deleted since.
-			if retained := r.getStart(); written.ToIndex != 0 && max(written.FromIndex, index>>bits<<bits, e.filter.FromIndex) < retained.LogSize {
+			if retained := r.getStart(); written.ToIndex != 0 && e.getFirstIndex(index>>bits) < retained.LogSize {
 				return nil, fmt.Errorf("%w; export the later entries to a new directory", retained.newDeletedError(fmt.Sprintf("the start of part %d", index>>bits)))
 			}
 			parts, totalCount = append(parts, part), totalCount+part.ToIndex-part.FromIndex
@@ -128,7 +145,7 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 	if outdatedCount > 0 {
 		r.config.OnWarning(fmt.Errorf("writing %d parts of an earlier release again, with a row for each resource of a fleet", outdatedCount))
 	}
-	if err := errors.Join(e.writeParts(ctx, tip, parts, totalCount, onProgress), e.file.save(e.cursor)); err != nil {
+	if err := errors.Join(e.writeParts(ctx, tip, parts, totalCount, onProgress), e.file.save(e.cursor), lossErr); err != nil {
 		return nil, err
 	}
 	result := &ExportResult{Coverage: r.checkCoverage(ctx, tip, e.filter.Range)}
@@ -148,43 +165,6 @@ func (e *ParquetExport) followTip(ctx context.Context, tip *certificate.Header) 
 	}
 	e.cursor.LogSize, e.cursor.Root = tip.LogSize, tip.Root
 	return e.file.save(e.cursor)
-}
-
-func (e *ParquetExport) forgetDamagedParts(ctx context.Context) error {
-	numbers := slices.Sorted(maps.Keys(e.cursor.Parts))
-	damagedNames := make([]string, len(numbers))
-	var group errgroup.Group
-	group.SetLimit(e.reader.config.WorkerCount)
-	for i, number := range numbers {
-		group.Go(func() error {
-			for name, expected := range e.cursor.Parts[number].Files {
-				if ctx.Err() == nil && !hasDigest(filepath.Join(e.directory, name), expected) {
-					damagedNames[i] = name
-				}
-			}
-			return context.Cause(ctx)
-		})
-	}
-	err := group.Wait()
-	for i, name := range damagedNames {
-		if name != "" {
-			e.reader.config.OnWarning(fmt.Errorf("%s is missing or changed; writing the part from index %d again",
-				filepath.Join(e.directory, name), numbers[i]<<e.reader.layout.SegmentBits))
-			delete(e.cursor.Parts, numbers[i])
-		}
-	}
-	return err
-}
-
-func hasDigest(path string, expected certificate.Hash) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close() //nolint:errcheck // read-only
-	digest := sha256.New()
-	_, err = io.Copy(digest, file)
-	return err == nil && certificate.Hash(digest.Sum(nil)) == expected
 }
 
 // checkNoOtherFiles refuses a Parquet file whose rows a query would count with the export's.
