@@ -3,9 +3,11 @@ package audit
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
@@ -15,12 +17,17 @@ type readSize int
 const (
 	smallRead readSize = iota
 	bulkRead
+	// optionalRead is a bulkRead without whose result the caller is only slower. Once more than f members
+	// have answered that they lack the data, it waits for the last f for one more delay, and only once for each.
+	optionalRead
 )
 
-var initialHedgeDelays = [...]time.Duration{smallRead: time.Second, bulkRead: 10 * time.Second}
+var initialHedgeDelays = [...]time.Duration{smallRead: time.Second, bulkRead: 10 * time.Second, optionalRead: 10 * time.Second}
 
 // maxHedgeFactor bounds how far a slow link, or a member that imitates one, raises a delay.
 const maxHedgeFactor = 8
+
+var errAbandoned = errors.New("it has not answered after the other members")
 
 type readAttempt[T any] struct {
 	index  int
@@ -46,8 +53,20 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 			// The attempts in flight may share one slow link.
 			startedCount, hedge = index+1, time.After(r.getHedgeDelay(size)*time.Duration(index+1-len(failures)))
 		}
+		var abandonment <-chan time.Time
+		if size == optionalRead && startedCount == len(members) {
+			abandonment = r.startAbandonmentTimer(members, hasEnded, failures)
+		}
 		select {
 		case <-hedge:
+		case <-abandonment:
+			for index, member := range members {
+				if !hasEnded[index] {
+					r.abandonedNames.Store(member.String(), true)
+					r.countFailure(member.String())
+					failures = append(failures, labelError(member.String(), errAbandoned))
+				}
+			}
 		case attempt := <-attempts:
 			hasEnded[attempt.index] = true
 			if attempt.err == nil {
@@ -71,6 +90,21 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 		}
 	}
 	return result, failures
+}
+
+// startAbandonmentTimer returns the channel that ends an optionalRead, or nil while the members that have not ended must be awaited.
+func (r *Reader) startAbandonmentTimer(members []logSource, hasEnded []bool, failures []error) <-chan time.Time {
+	faultLimit := r.config.Council().Membership().FaultLimit()
+	answers := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !logstore.IsMissing(err) })
+	if len(answers) <= faultLimit || len(members)-len(failures) > faultLimit {
+		return nil
+	}
+	for index, member := range members {
+		if _, wasAbandoned := r.abandonedNames.Load(member.String()); !hasEnded[index] && !wasAbandoned {
+			return time.After(r.getHedgeDelay(optionalRead))
+		}
+	}
+	return time.After(0)
 }
 
 func (r *Reader) getHedgeDelay(size readSize) time.Duration {

@@ -1,10 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,17 +14,18 @@ import (
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // A source that starts after the genesis only claims that the council has deleted the rest. A Reader believes it
 // once a certified snapshot shows that the source's first entry has expired, so no source can hide a retained entry.
+// Of the members' claims it takes the (f + 1)-th lowest, so f members can neither hide an expired entry nor deny a deletion.
 
 // ErrDeleted means that the council has deleted an entry after its retention. Like ErrNoSource, it says nothing about the entry.
 var ErrDeleted = errors.New("the council has deleted it after its retention")
 
 var (
 	errNotExpired = errors.New("its first entry has not expired")
+	errNoBoundary = errors.New("no segment starts there")
 	// errDeletionRace is no ErrDeleted, because no snapshot has proved the deletion.
 	errDeletionRace = fmt.Errorf("%w: entries that this run needs have been deleted; run it again to start at the retained log", ErrNoSource)
 )
@@ -43,14 +44,24 @@ func (s *logStart) newDeletedError(what string) error {
 
 // startClaims holds the heights at which sources say that their logs start.
 type startClaims struct {
-	// heights is indexed by member ID. A Source has index 0.
-	heights [certificate.MaxMemberCount]atomic.Uint64
+	// heights is indexed by member ID, and nil until the member has served a valid tip. A Source has index 0.
+	heights [certificate.MaxMemberCount]atomic.Pointer[uint64]
 	current atomic.Pointer[logStart]
 	warning sync.Once
 
-	// mutex serializes the checks, and guards refused, the last claim of each source that has failed one.
-	mutex   sync.Mutex
-	refused [certificate.MaxMemberCount]uint64
+	// mutex serializes the checks, and guards the fields below.
+	mutex sync.Mutex
+	// unprovedHeight is the last selected claim whose proof has failed.
+	unprovedHeight uint64
+	// invalidHeights has the last claim of each member at which no segment starts, and reportedHeights the last with a warning.
+	invalidHeights, reportedHeights [certificate.MaxMemberCount]uint64
+}
+
+// startClaim is the height at which the source with id says that its log starts.
+type startClaim struct {
+	id     certificate.MemberID
+	name   string
+	height uint64
 }
 
 // getStart returns the result of the last findStart.
@@ -61,80 +72,69 @@ func (r *Reader) getStart() logStart {
 	return logStart{}
 }
 
-// findStart returns the latest start that a source has claimed and proved. A claim
+// findStart returns the start of the retained log, which never decreases. A claim
 // without a proof is ignored, so that the entries which it omits count as missing.
 func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logStart, error) {
-	claims := &r.starts
-	claims.mutex.Lock()
-	defer claims.mutex.Unlock()
-	deadline := time.Now().Add(r.config.Timeout)
-	// failedHeights has the claims whose check has failed for a transient cause since the last delay.
-	failedHeights := make(map[int]uint64)
+	r.starts.mutex.Lock()
+	defer r.starts.mutex.Unlock()
 	for {
-		id, height, found := r.selectClaim(tip, failedHeights)
-		if !found && len(failedHeights) == 0 {
+		claims := r.listClaims(tip)
+		if len(claims) == 0 {
 			return r.getStart(), nil
 		}
-		// A lower claim would not help, since the members with a higher one lack the blocks between the two.
-		if !found || slices.ContainsFunc(slices.Collect(maps.Values(failedHeights)), func(failed uint64) bool { return failed > height }) {
-			clear(failedHeights)
-			if err := wait.Sleep(ctx, retryDelay); err != nil {
-				return logStart{}, err
-			}
+		// If at most 2f members have answered, the median is still the claim of a majority.
+		selected := claims[min(r.config.Council().Membership().FaultLimit(), (len(claims)-1)/2)]
+		if selected.height <= r.getStart().Height || selected.height == r.starts.unprovedHeight {
+			r.warnOfLaterClaims(claims, max(selected.height, r.getStart().Height))
+			return r.getStart(), nil
+		}
+		// A faulty member can choose any height between those of two honest ones.
+		start, err := r.verifyStart(ctx, tip, selected.height, selected.height != claims[0].height)
+		switch {
+		case err == nil:
+			r.starts.current.Store(&start)
 			continue
-		}
-		var source logSource = r.config.Source
-		if r.config.Source == nil {
-			source = r.newMemberSource(certificate.MemberID(id))
-		}
-		start, err := r.verifyStart(ctx, tip, source, height)
-		if err == nil {
-			claims.current.Store(&start)
-			return start, nil
-		}
-		if ctx.Err() != nil || errors.Is(err, ErrPermission) && r.isClaimShared(height) {
+		case ctx.Err() != nil || errors.Is(err, ErrPermission) || errors.Is(err, errDeletionRace):
 			return logStart{}, err
+		case errors.Is(err, errNoBoundary):
+			r.starts.invalidHeights[selected.id] = selected.height
+		default:
+			r.starts.unprovedHeight = selected.height
 		}
-		// One faulty member must not delay a reader that has other sources.
-		if isTransient(err) && (r.config.Member != nil || r.isClaimShared(height)) && time.Now().Before(deadline) {
-			failedHeights[id] = height
-			continue
-		}
-		claims.refused[id] = height
-		r.countFailure(source.String())
 		if !errors.Is(err, errNoSnapshot) || r.config.Source == nil { // a Source without snapshots has simply lost a file
-			r.config.OnWarning(fmt.Errorf("%s starts at height %d, and does not prove that the earlier entries have expired: %w", source, height, err))
+			r.config.OnWarning(fmt.Errorf("%s starts at height %d, and does not prove that the earlier entries have expired: %w", selected.name, selected.height, err))
 		}
 	}
 }
 
-// selectClaim returns the highest claim beyond the current start that is neither refused nor in failedHeights.
-func (r *Reader) selectClaim(tip *certificate.Header, failedHeights map[int]uint64) (id int, height uint64, found bool) {
-	height = r.getStart().Height
-	for otherID := range r.starts.heights {
-		claimed := r.starts.heights[otherID].Load()
-		if claimed > height && claimed <= tip.Height && claimed != r.starts.refused[otherID] && claimed != failedHeights[otherID] {
-			id, height, found = otherID, claimed, true
+// listClaims returns the valid claims of the Source or of the current members, from the lowest.
+func (r *Reader) listClaims(tip *certificate.Header) (claims []startClaim) {
+	addClaim := func(id certificate.MemberID, source logSource) {
+		height := r.starts.heights[id].Load()
+		if height != nil && *height <= tip.Height && (*height == 0 || *height != r.starts.invalidHeights[id]) {
+			claims = append(claims, startClaim{id, source.String(), *height})
 		}
 	}
-	return id, height, found
+	if r.config.Source != nil {
+		addClaim(0, r.config.Source)
+		return claims
+	}
+	for _, member := range r.config.Council().Membership().Members() {
+		addClaim(member.ID, r.newMemberSource(member.ID))
+	}
+	slices.SortStableFunc(claims, func(a, b startClaim) int { return cmp.Compare(a.height, b.height) })
+	return claims
 }
 
-// isTransient reports whether a failure of verifyStart says nothing about the claim.
-func isTransient(err error) bool {
-	_, isFault := errors.AsType[*Fault](err)
-	return !isFault && !slices.ContainsFunc([]error{errNoSnapshot, errWrongSnapshot, errNotExpired, errDeletionRace, ErrPermission}, func(final error) bool { return errors.Is(err, final) })
-}
-
-// isClaimShared reports whether an honest member claims height or a later one.
-func (r *Reader) isClaimShared(height uint64) bool {
-	count := 0
-	for id := range r.starts.heights {
-		if r.starts.heights[id].Load() >= height {
-			count++
+// warnOfLaterClaims names each member that starts after height once, and moves it to the end of the order of reads.
+func (r *Reader) warnOfLaterClaims(claims []startClaim, height uint64) {
+	for _, claim := range claims {
+		if claim.height > height && claim.height != r.starts.reportedHeights[claim.id] {
+			r.starts.reportedHeights[claim.id] = claim.height
+			r.countFailure(claim.name)
+			r.config.OnWarning(fmt.Errorf("%s starts at height %d, and other members at height %d, so those serve the earlier entries", claim.name, claim.height, height))
 		}
 	}
-	return count > r.config.Council().Membership().FaultLimit()
 }
 
 // checkDeletionReports fails if an honest member, or the only source, has answered that it has deleted the data. No retry can then succeed.
@@ -146,35 +146,48 @@ func (r *Reader) checkDeletionReports(failures []error) error {
 	return fmt.Errorf("%w (%s)", errDeletionRace, reports[0].Error())
 }
 
-// verifyStart checks with the newest snapshot of source that the first entry from height on has expired. It uses that
+// verifyStart checks with a snapshot of any source that the first entry from height on has expired. It uses that
 // entry's own time, since retired keys can forge the time of a header.
-func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, source logSource, height uint64) (start logStart, err error) {
-	newest, err := r.findSnapshotIn(ctx, tip, source, snapshotQuery{index: tip.LogSize, minHeight: height})
+func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, height uint64, checksBoundary bool) (start logStart, err error) {
+	first, err := r.readChunk(ctx, tip, height, height+1, readMode{keepsFrames: checksBoundary})
 	if err != nil {
 		return start, err
 	}
-	start.expiryTime, err = r.readExpiryTime(newest)
-	if err != nil {
-		return start, err
-	}
-	if start.expiryTime == 0 {
-		return start, fmt.Errorf("%w: no entry has by index %d", errNotExpired, newest.LogSize)
-	}
-	first, err := r.readChunk(ctx, tip, height, height+1, discardBlocks)
-	if err != nil {
-		return start, err
+	if checksBoundary && !r.startsSegment(first) {
+		return start, errNoBoundary
 	}
 	entry, err := r.readEntryFrom(ctx, tip, height, first.start.LogSize)
 	if err != nil {
 		return start, err
 	}
 	summary, err := certificate.PeekEntry(entry)
+	if err != nil {
+		return start, err
+	}
 	start.position, start.firstTime = first.start, summary.Time
-	if err == nil && start.firstTime > start.expiryTime {
+	newest, err := r.findSnapshot(ctx, tip, snapshotQuery{index: tip.LogSize, minHeight: height}, func(snapshot *verifiedSnapshot) bool {
+		expiryTime, err := r.readExpiryTime(snapshot)
+		return err == nil && expiryTime >= start.firstTime
+	})
+	if err != nil {
+		return start, err
+	}
+	start.expiryTime, err = r.readExpiryTime(newest)
+	switch {
+	case err != nil:
+	case start.expiryTime == 0:
+		err = fmt.Errorf("%w: no entry has by index %d", errNotExpired, newest.LogSize)
+	case start.firstTime > start.expiryTime:
 		err = fmt.Errorf("%w: entry %d is of %s, and entries have expired only up to %s",
 			errNotExpired, start.LogSize, start.firstTime.Time().Format(time.RFC3339), start.expiryTime.Time().Format(time.RFC3339))
 	}
 	return start, err
+}
+
+// startsSegment reports whether the first block of found, which has its frames, is the first of a segment.
+func (r *Reader) startsSegment(found *chunk) bool {
+	frame := found.frames[0]
+	return frame.FirstHeight() == found.start.Height && r.layout.IsFirstOfSegment(frame.Frame)
 }
 
 func (r *Reader) readExpiryTime(snapshot *verifiedSnapshot) (certificate.Timestamp, error) {

@@ -38,12 +38,12 @@ type memberSource struct {
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
 	receivedSize *atomic.Int64
 	onLogTime    func(certificate.MemberID, string)
-	// startHeight takes the value of logstore.LogStartHeader.
-	startHeight *atomic.Uint64
+	// startHeight, if not nil, takes the value of segment.LogStartHeader.
+	startHeight *uint64
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
-	return memberSource{id, r.config.Connect, &r.receivedSizes[id], r.recordLogTime, &r.starts.heights[id]}
+	return memberSource{id, r.config.Connect, &r.receivedSizes[id], r.recordLogTime, nil}
 }
 
 // Write records received bytes.
@@ -80,9 +80,8 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	}
 	if response.StatusCode == http.StatusOK {
 		m.onLogTime(m.id, response.Header.Get(segment.LogTimeHeader))
-		if path == "tip" {
-			height, _ := strconv.ParseUint(response.Header.Get(segment.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
-			m.startHeight.Store(height)
+		if m.startHeight != nil {
+			*m.startHeight, _ = strconv.ParseUint(response.Header.Get(segment.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
 		}
 		return response.Body, nil
 	}

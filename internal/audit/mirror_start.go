@@ -50,11 +50,10 @@ func (m *Mirror) findFirstParent(ctx context.Context, tip *certificate.Header, i
 	if err != nil {
 		return certificate.Header{}, err
 	}
-	frame := found.frames[0]
-	if frame.FirstHeight() != height || !m.reader.layout.IsFirstOfSegment(frame.Frame) {
+	if !m.reader.startsSegment(found) {
 		return certificate.Header{}, fmt.Errorf("a source says that the retained log starts at height %d, where no segment does; use --member", height)
 	}
-	return frame.Parent, nil
+	return found.frames[0].Parent, nil
 }
 
 // storeStartFiles stores what replaces the entries up to parent: the Merkle nodes that tiles need, the base, and the snapshot that proves the expiry.

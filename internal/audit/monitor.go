@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // The kinds of Violation.
@@ -90,6 +91,8 @@ type Observation struct {
 	Note    string           `json:"note"`
 	// SavedAt is the modification time of the state file, if an earlier pass stored this checkpoint.
 	SavedAt time.Time `json:"-"`
+	// source is the member that served the checkpoint. It is empty for that of the state file.
+	source string
 }
 
 func newObservation(checkpoint *certificate.Checkpoint) *Observation {
@@ -113,7 +116,9 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 		if err != nil {
 			return nil, err
 		}
-		return newObservation(checkpoint), nil
+		observation := newObservation(checkpoint)
+		observation.source = member.String()
+		return observation, nil
 	})
 	if err != nil {
 		return nil, 0, err
@@ -136,12 +141,10 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 			}
 		}
 	}
-	for i := 1; i < len(observations); i++ {
-		if err := r.checkPrefix(ctx, observations[i-1], observations[i]); err != nil {
-			return nil, 0, err
-		}
-	}
 	newest = observations[len(observations)-1]
+	if err := r.checkPrefixes(ctx, observations); err != nil {
+		return nil, 0, err
+	}
 	if remembered == nil || newest.LogSize != remembered.LogSize || !newest.Time.Equal(remembered.Time) {
 		return newest, memberCount, file.save(newest)
 	}
@@ -151,6 +154,33 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 	}
 	newest.SavedAt = info.ModTime()
 	return newest, memberCount, nil
+}
+
+// checkPrefixes compares each of the sorted observations with the last. One that cannot be compared hides no violation of another.
+func (r *Reader) checkPrefixes(ctx context.Context, observations []*Observation) (outageErr error) {
+	const minRetention = state.MinRetentionDays * 24 * time.Hour
+	newest := observations[len(observations)-1]
+	isCompared := map[tlog.Tree]bool{newTree(newest.LogSize, newest.Root): true}
+	for _, observation := range slices.Backward(observations) {
+		tree := newTree(observation.LogSize, observation.Root)
+		if isCompared[tree] {
+			continue
+		}
+		switch err := r.checkPrefix(ctx, observation, newest); {
+		case err == nil:
+			isCompared[tree] = true
+		case !errors.Is(err, ErrNoSource):
+			return err
+		// A monitor has no key with which to read the proof of a deletion, so it checks that the retention allows one.
+		case observation.source != "" && errors.Is(err, errDeletionRace) && newest.Time.Sub(observation.Time) >= minRetention:
+			r.config.OnWarning(fmt.Errorf("%s serves a checkpoint of size %d, from %s, which precedes the retained log and is not compared",
+				observation.source, observation.LogSize, observation.Time.UTC().Format(time.RFC3339)))
+		default:
+			isCompared[tree] = true
+			outageErr = cmp.Or(outageErr, fmt.Errorf("compare the checkpoint of %s: %w", cmp.Or(observation.source, "the state file"), err))
+		}
+	}
+	return outageErr
 }
 
 // loadObservation verifies the stored note again, so that a damaged file accuses nobody.

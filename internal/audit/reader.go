@@ -116,6 +116,8 @@ type Reader struct {
 	progressTimeout time.Duration
 	starts          startClaims
 	receivedSizes   [certificate.MaxMemberCount]atomic.Int64
+	// abandonedNames has the members that an optionalRead has stopped waiting for.
+	abandonedNames sync.Map
 
 	mutex            sync.Mutex
 	failureCounts    map[string]int // by the name of a source

@@ -106,7 +106,7 @@ func (r *Reader) readIndexedChunks(ctx context.Context, tip *certificate.Header,
 // readIndexedChunk returns nil if the query is dense, or no source answers it correctly.
 func (r *Reader) readIndexedChunk(ctx context.Context, segment indexedSegment, mode readMode) *chunk {
 	result, _ := retryUntilTimeout(ctx, r, r.config.Timeout, func() (*chunk, []error) { // the scan reports an outage
-		result, failures := readHedged(ctx, r, bulkRead, r.listBlockSources(), func(ctx context.Context, source logSource) (*chunk, error) {
+		result, failures := readHedged(ctx, r, optionalRead, r.listBlockSources(), func(ctx context.Context, source logSource) (*chunk, error) {
 			return r.readIndexedChunkFrom(ctx, source, segment, mode)
 		})
 		// A scan would add to the load of members that are only busy.

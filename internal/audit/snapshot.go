@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/mirror"
@@ -26,9 +27,14 @@ const (
 	maxSnapshotAttemptCount = 4
 	// maxSnapshotAge is the number of intervals within which every member has a kept snapshot.
 	maxSnapshotAge = 2
+	// streamTimeout is over twice the time in which a member under load sends codec.MaxStateSize bytes.
+	streamTimeout = 10 * time.Minute
 )
 
-var errNoSnapshot = fmt.Errorf("no usable snapshot: %w", segment.ErrUnavailable)
+var (
+	errNoSnapshot    = fmt.Errorf("no usable snapshot: %w", segment.ErrUnavailable)
+	errStreamTimeout = fmt.Errorf("the response has not ended within %s", streamTimeout)
+)
 
 // snapshotQuery selects the last snapshot whose digest entry is before index or, with isForward, the first from index on.
 type snapshotQuery struct {
@@ -36,6 +42,8 @@ type snapshotQuery struct {
 	isForward bool
 	// minHeight and minIndex are where the retained log starts. A snapshot that needs earlier entries is passed over.
 	minHeight, minIndex uint64
+	// isOptional means that the snapshot only saves time.
+	isOptional bool
 }
 
 func (q snapshotQuery) admits(digestIndex uint64) bool {
@@ -69,7 +77,7 @@ func (r *Reader) findSnapshotIn(ctx context.Context, tip *certificate.Header, so
 	for attemptCount := 0; attemptCount < maxSnapshotAttemptCount || r.config.Source != nil; attemptCount++ {
 		digestIndex, data, err := source.fetchSnapshot(ctx, query)
 		_, isFault := errors.AsType[*Fault](err)
-		if errors.Is(err, segment.ErrUnavailable) || err == nil && (!query.admits(digestIndex) || digestIndex >= tip.LogSize) {
+		if errors.Is(err, segment.ErrUnavailable) || err == nil && (!query.admits(digestIndex) || digestIndex < query.minIndex || digestIndex >= tip.LogSize) {
 			break
 		}
 		var snapshot *verifiedSnapshot
@@ -117,8 +125,12 @@ func (r *Reader) findSnapshot(ctx context.Context, tip *certificate.Header, quer
 	var mutex sync.Mutex
 	var fallback *verifiedSnapshot
 	hasAnswer := false
+	size := bulkRead
+	if query.isOptional {
+		size = optionalRead
+	}
 	found, err := retryUntilTimeout(ctx, r, r.config.Timeout, func() (*verifiedSnapshot, []error) {
-		found, failures := readHedged(ctx, r, bulkRead, r.listBlockSources(), func(ctx context.Context, source logSource) (*verifiedSnapshot, error) {
+		found, failures := readHedged(ctx, r, size, r.listBlockSources(), func(ctx context.Context, source logSource) (*verifiedSnapshot, error) {
 			snapshot, err := r.findSnapshotIn(ctx, tip, source, query)
 			if err != nil || isGood(snapshot) {
 				return snapshot, err
@@ -151,7 +163,11 @@ func (r *Reader) findSnapshot(ctx context.Context, tip *certificate.Header, quer
 // findBase returns the first snapshot of a log that starts after the genesis. No entry before it can be decided again, so it must have expired.
 func (r *Reader) findBase(ctx context.Context, tip *certificate.Header, start logStart) (*verifiedSnapshot, error) {
 	hasExpired := func(snapshot *verifiedSnapshot) bool { return snapshot.Time <= start.expiryTime }
-	base, err := r.findSnapshot(ctx, tip, snapshotQuery{index: start.LogSize, isForward: true, minHeight: start.Height, minIndex: start.LogSize}, hasExpired)
+	// A member keeps no segment before the one that its base needs. With a later snapshot, one member could shorten a full replay.
+	isInFirstSegment := func(snapshot *verifiedSnapshot) bool {
+		return hasExpired(snapshot) && snapshot.FirstNeededIndex < start.LogSize+1<<r.layout.SegmentBits
+	}
+	base, err := r.findSnapshot(ctx, tip, snapshotQuery{index: start.LogSize, isForward: true, minHeight: start.Height, minIndex: start.LogSize}, isInFirstSegment)
 	if errors.Is(err, errNoSnapshot) || err == nil && !hasExpired(base) {
 		return nil, fmt.Errorf("%w: no source has the state at the start of the retained log, at index %d", ErrNoSource, start.LogSize)
 	}
@@ -166,7 +182,7 @@ func (r *Reader) findSnapshotBefore(ctx context.Context, tip *certificate.Header
 	if err != nil || r.config.Source == nil && start.Height == 0 && logSize < interval/4 { // a replay from the genesis is as fast
 		return nil, err
 	}
-	snapshot, err := r.findSnapshot(ctx, tip, snapshotQuery{index: logSize, minHeight: start.Height, minIndex: start.LogSize},
+	snapshot, err := r.findSnapshot(ctx, tip, snapshotQuery{index: logSize, minHeight: start.Height, minIndex: start.LogSize, isOptional: true},
 		func(snapshot *verifiedSnapshot) bool { return logSize-snapshot.digestIndex <= maxSnapshotAge*interval })
 	if !errors.Is(err, errNoSnapshot) {
 		return snapshot, err
@@ -234,8 +250,10 @@ func (v *sourceVersion) readSnapshot(directory string, kept logstore.KeptSnapsho
 	return data, nil
 }
 
-// fetchStream returns up to maxSize bytes of a response, for as long as the member keeps sending.
+// fetchStream returns up to maxSize bytes of a response, for as long as the member keeps sending, up to streamTimeout.
 func (m memberSource) fetchStream(ctx context.Context, path string, maxSize int64) ([]byte, error) {
+	ctx, cancelTimeout := context.WithTimeoutCause(ctx, streamTimeout, errStreamTimeout)
+	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go m.cancelOnStall(ctx, cancel)

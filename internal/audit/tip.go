@@ -34,7 +34,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Rang
 	if source := r.config.Source; source != nil {
 		err := source.refresh()
 		version := source.current.Load()
-		r.starts.heights[0].Store(version.startHeight)
+		r.starts.heights[0].Store(&version.startHeight)
 		if last := &version.tip.Header; version.endErr != nil && !selection.IsEndedBy(last.LogSize, last.Time) {
 			return nil, fmt.Errorf("%w; only the entries before index %d are readable", version.endErr, last.LogSize)
 		}
@@ -44,19 +44,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Rang
 		return &version.tip, err
 	}
 	tips, err := pollMembers(ctx, r, r.listBlockSources, func(ctx context.Context, member logSource) (*certificate.CertifiedHeader, error) {
-		data, err := member.(memberSource).fetch(ctx, "tip", maxTipSize)
-		if err != nil {
-			return nil, err
-		}
-		tip, err := certificate.ParseCertifiedHeader(data)
-		if err != nil {
-			return nil, err
-		}
-		council := r.config.Council()
-		if transitions := council.Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header == tip.Header {
-			return &transitions[len(transitions)-1].CertifiedHeader, nil
-		}
-		return &tip, certificate.NewVerifier(council).VerifyHeader(&tip)
+		return r.fetchTipFrom(ctx, member.(memberSource))
 	})
 	if err != nil {
 		return nil, err
@@ -65,4 +53,25 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Rang
 		r.siteSelection.Do(func() { r.selectNearestSite(ctx) })
 	}
 	return slices.MaxFunc(tips, func(a, b *certificate.CertifiedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) }), nil
+}
+
+// fetchTipFrom returns the verified tip of member, and records where the member says that its log starts.
+func (r *Reader) fetchTipFrom(ctx context.Context, member memberSource) (*certificate.CertifiedHeader, error) {
+	member.startHeight = new(uint64)
+	data, err := member.fetch(ctx, "tip", maxTipSize)
+	if err != nil {
+		return nil, err
+	}
+	tip, err := certificate.ParseCertifiedHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	council := r.config.Council()
+	if transitions := council.Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header == tip.Header {
+		tip = transitions[len(transitions)-1].CertifiedHeader
+	} else if err := certificate.NewVerifier(council).VerifyHeader(&tip); err != nil {
+		return nil, err
+	}
+	r.starts.heights[member.id].Store(member.startHeight)
+	return &tip, nil
 }

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+// addStartClaim makes a member that has deleted nothing say that its log starts at height.
+func addStartClaim(handler http.Handler, height uint64) http.Handler {
+	return routeByPath("tip", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(segment.LogStartHeader, strconv.FormatUint(height, 10))
+		handler.ServeHTTP(w, r)
+	}), handler)
+}
+
+func TestOneMemberCannotMoveTheStartOfTheLog(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, testMemberCount)
+	h.GrowUntilExpiry()
+	pruned := h.GrowKept(100).OpenLedger(h.SourceDisk.Clone(1), ledgertest.NoSnapshotLag)
+	h.DeleteExpired(pruned)
+	complete, deleting := serveLedger(t, h, h.Source).newHandler(), serveLedger(t, h, pruned).newHandler()
+	start, insideSegment := pruned.Store.GetStart(), h.Source.Store.ListSealed()[1].Start.BlockCount+1
+	denyingDeletion := routeByPath("tip", complete, deleting)
+	for name, test := range map[string]struct {
+		handlers      []http.Handler
+		expectedIndex uint64
+	}{
+		"a claim inside a segment":      {[]http.Handler{addStartClaim(complete, insideSegment)}, 0},
+		"a claim of an expired segment": {[]http.Handler{addStartClaim(complete, start.BlockCount)}, 0},
+		"one honest member has deleted": {[]http.Handler{addStartClaim(complete, insideSegment), deleting}, 0},
+		"between two honest starts":     {[]http.Handler{addStartClaim(complete, insideSegment), deleting, deleting}, start.LogSize},
+		"a denial of the deletion":      {[]http.Handler{denyingDeletion, deleting, deleting, deleting}, start.LogSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, "the first index", require.Value(newHistoryReader(t, h, Config{}, test.handlers...).Replay(t.Context(), ReplayOptions{})).FirstIndex, test.expectedIndex)
+			require.Value(newHistoryReader(t, h, Config{}, test.handlers...).Replay(t.Context(), ReplayOptions{Full: true}))
+			require.Value(updateMirror(t.Context(), newHistoryReader(t, h, Config{}, test.handlers...), t.TempDir(), nil))
+		})
+	}
+}
+
+// tricklingTransport answers a request for a snapshot with one byte in 5 s, without an end.
+type tricklingTransport struct{ handlerTransport }
+
+func (p tricklingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !strings.HasSuffix(request.URL.Path, "/snapshot") {
+		return p.handlerTransport.RoundTrip(request)
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		for wait.Sleep(request.Context(), 5*time.Second) == nil {
+			if _, err := writer.Write([]byte{0}); err != nil {
+				break
+			}
+		}
+		writer.CloseWithError(request.Context().Err())
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func TestEndlessSnapshotDoesNotStallAnAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := newTestLog(t).grow(1000)
+		newReader := func(member *certificate.MemberID) *Reader {
+			return newSmallReader(Config{
+				Council: func() *certificate.Council { return log.Council }, Site: "any", Member: member, Preferred: new(certificate.MemberID), Timeout: 10 * time.Second,
+				Connect: func(id certificate.MemberID) (*http.Client, string, error) {
+					if id == 0 {
+						return &http.Client{Timeout: time.Hour, Transport: tricklingTransport{handlerTransport{addStartClaim(log.newHandler(), 1)}}}, "http://member.invalid", nil
+					}
+					return &http.Client{Transport: handlerTransport{log.newHandler()}}, "http://member.invalid", nil
+				},
+			})
+		}
+		requireDuration := func(what string, limit time.Duration, run func()) {
+			startedAt := time.Now()
+			run()
+			if duration := time.Since(startedAt); duration > limit {
+				t.Errorf("%s took %s of simulated time, expected at most %s", what, duration, limit)
+			}
+		}
+		reader := newReader(nil)
+		requireDuration("a replay", time.Second, func() {
+			require.Equal(t, "the entry count", require.Value(reader.Replay(t.Context(), ReplayOptions{})).EntryCount, 1000)
+		})
+		// No honest member has a snapshot, so only the faulty one is left. It delays the first search alone.
+		for _, limit := range []time.Duration{30 * time.Second, time.Second} {
+			requireDuration("the search for a snapshot", limit, func() { require.Value(reader.findSnapshotBefore(t.Context(), &log.Tip, 1000)) })
+		}
+		requireDuration("a replay of the faulty member", 15*time.Minute, func() {
+			require.Value(newReader(new(certificate.MemberID)).Replay(t.Context(), ReplayOptions{}))
+		})
+	})
+}
+
+func TestOneMemberCannotMoveTheBase(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, testMemberCount)
+	h.GrowUntilExpiry()
+	pruned := h.GrowKept(100).OpenLedger(h.SourceDisk.Clone(1), ledgertest.NoSnapshotLag)
+	h.DeleteExpired(pruned)
+	// The honest members have deleted less than they could, so several of their snapshots have expired.
+	honest := addStartClaim(serveLedger(t, h, h.Source).newHandler(), h.Source.Store.ListSealed()[1].Start.BlockCount)
+	expectedIndex := require.Value(newHistoryReader(t, h, Config{}, honest, honest, honest, honest).Replay(t.Context(), ReplayOptions{Full: true})).FirstIndex
+	faulty := routeByPath("snapshot", serveLedger(t, h, pruned).newHandler(), honest)
+	reader := newHistoryReader(t, h, Config{Preferred: new(certificate.MemberID)}, faulty, honest, honest, honest)
+	require.Equal(t, "the first index", require.Value(reader.Replay(t.Context(), ReplayOptions{Full: true})).FirstIndex, expectedIndex)
+}
+
+func TestMonitorPassesOverACheckpointBeforeTheRetainedLog(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, testMemberCount).GrowKept(20)
+	outdated, oldStatePath := serveLedger(t, h, h.Source).newHandler(), filepath.Join(t.TempDir(), "old.json")
+	_, _, err := newHistoryReader(t, h, Config{}).Monitor(t.Context(), oldStatePath)
+	require.NoError(t, err)
+	h.GrowUntilExpiry()
+	h.GrowKept(100).DeleteExpired(h.Source)
+	var warnings warningRecorder
+	reader := newHistoryReader(t, h, Config{OnWarning: warnings.record}, outdated)
+	newest, _, err := reader.Monitor(t.Context(), filepath.Join(t.TempDir(), "monitor.json"))
+	require.NoError(t, err)
+	require.Equal(t, "the log size", newest.LogSize, h.Chain.Tip.LogSize)
+	if text := warnings.takeText(); !strings.Contains(text, "member 0") {
+		t.Errorf("the warnings %q do not name member 0", text)
+	}
+	if _, _, err := reader.Monitor(t.Context(), oldStatePath); !errors.Is(err, ErrNoSource) {
+		t.Errorf("a state file before the retained log gives %v, expected ErrNoSource", err)
+	}
+}
