@@ -15,8 +15,10 @@ import (
 type SearchPage struct {
 	// Results are in descending log order.
 	Results []*Result
-	// NextIndex continues the search as endIndex. It is 0 at the start of the log or of the time range.
+	// NextIndex continues the search as endIndex. It is 0 at the start of the retained log or of the time range.
 	NextIndex uint64
+	// RetainedFromIndex is set on the last page if a member says that it has deleted the entries of the range before that index.
+	RetainedFromIndex uint64
 }
 
 // Search scans a bounded part of the log below endIndex, or below its end if endIndex
@@ -70,7 +72,7 @@ func (c *Client) SearchWithFilter(ctx context.Context, signer Signer, filter Sea
 		if err != nil {
 			return nil, err
 		}
-		page := &SearchPage{NextIndex: response.GetNextIndex()}
+		page := &SearchPage{NextIndex: response.GetNextIndex(), RetainedFromIndex: response.GetRetainedFromIndex()}
 		limit := cmp.Or(endIndex, math.MaxUint64)
 		for _, encoded := range response.GetCertificates() {
 			result, err := c.verifyEncoded(ctx, e, encoded)
@@ -120,11 +122,16 @@ func hasShortScan(pages []*SearchPage, endIndex uint64) bool {
 func mergeSearchPages(pages []*SearchPage, scanCount int) *SearchPage {
 	slices.SortFunc(pages, compareNextIndexes)
 	nextIndex := pages[min(scanCount, len(pages))-1].NextIndex
+	merged := &SearchPage{NextIndex: nextIndex}
 	var lists [][]*Result
 	for _, page := range pages {
 		lists = append(lists, page.Results)
+		if nextIndex == 0 {
+			merged.RetainedFromIndex = max(merged.RetainedFromIndex, page.RetainedFromIndex)
+		}
 	}
 	union, _ := mergeResults(lists)
 	slices.Reverse(union)
-	return &SearchPage{slices.DeleteFunc(union, func(result *Result) bool { return result.Certificate.Index < nextIndex }), nextIndex}
+	merged.Results = slices.DeleteFunc(union, func(result *Result) bool { return result.Certificate.Index < nextIndex })
+	return merged
 }

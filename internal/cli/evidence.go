@@ -3,8 +3,10 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +28,9 @@ type evidenceReport struct {
 	MayBeRollback bool      `json:"may_be_rollback,omitzero"`
 	Statements    [2]string `json:"statements"`
 	Index         uint64    `json:"index,omitzero"`
-	Path          string    `json:"file,omitzero"`
+	// IsEntryDeleted says that the entry at Index has been deleted after the council's retention.
+	IsEntryDeleted bool   `json:"entry_is_deleted,omitzero"`
+	Path           string `json:"file,omitzero"`
 }
 
 func newEvidenceReport(council *certificate.Council, evidence *certificate.Evidence) (*evidenceReport, error) {
@@ -76,7 +80,9 @@ func (r *evidenceReport) print(output io.Writer) {
 	fields.addField("key", fmt.Sprintf("%s (%s)", r.Key, keyState))
 	fields.addField("first", r.Statements[0])
 	fields.addField("second", r.Statements[1])
-	if r.Index != 0 {
+	if r.IsEntryDeleted {
+		fields.addField("log index", fmt.Sprintf("%d (deleted after the council's retention)", r.Index))
+	} else if r.Index != 0 {
 		fields.addField("log index", r.Index)
 	}
 	fields.addField("file", r.Path)
@@ -117,23 +123,35 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 	if err != nil {
 		return nil, s.explainError(err)
 	}
-	reports := make([]*evidenceReport, len(results))
-	for i, result := range results {
-		evidence := result.Evidence()
-		reports[i], err = newEvidenceReport(s.client.Council(), evidence)
+	deleted, err := s.client.ListDeletedEvidence(ctx, s.signer)
+	if err != nil {
+		return nil, s.explainError(err)
+	}
+	byIndex, isDeleted := make(map[uint64]*certificate.Evidence), make(map[uint64]bool)
+	for _, found := range deleted {
+		byIndex[found.Index], isDeleted[found.Index] = found.Evidence, true
+	}
+	for _, result := range results {
+		byIndex[result.Certificate.Index], isDeleted[result.Certificate.Index] = result.Evidence(), false
+	}
+	reports := []*evidenceReport{}
+	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
+		evidence := byIndex[index]
+		report, err := newEvidenceReport(s.client.Council(), evidence)
 		if err != nil {
-			return nil, fmt.Errorf("entry %d: %w", result.Certificate.Index, err)
+			return nil, fmt.Errorf("entry %d: %w", index, err)
 		}
-		reports[i].Index = result.Certificate.Index
-		reports[i].setVerdict(evidence, evidence.IsKeyCurrentAt(s.client.Council(), result.Certificate.Index))
+		report.Index, report.IsEntryDeleted = index, isDeleted[index]
+		report.setVerdict(evidence, evidence.IsKeyCurrentAt(s.client.Council(), index))
+		reports = append(reports, report)
 		if outputDirectory == "" {
 			continue
 		}
 		if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 			return nil, err
 		}
-		reports[i].Path = filepath.Join(outputDirectory, fmt.Sprintf("member-%02d-entry-%d.evidence", evidence.Member(), reports[i].Index))
-		if err := writeOutputFile(reports[i].Path, evidence.Encode()); err != nil {
+		report.Path = filepath.Join(outputDirectory, fmt.Sprintf("member-%02d-entry-%d.evidence", evidence.Member(), index))
+		if err := writeOutputFile(report.Path, evidence.Encode()); err != nil {
 			return nil, err
 		}
 	}

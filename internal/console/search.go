@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -168,6 +169,9 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 			}
 		}
 		endIndex, found.NextIndex = page.NextIndex, page.NextIndex
+		if page.RetainedFromIndex > 0 {
+			found.Warning = fmt.Sprintf("The entries before index %d have been deleted after the council's retention, and are not searched. A mirror may have them.", page.RetainedFromIndex)
+		}
 		if endIndex == 0 {
 			break
 		}

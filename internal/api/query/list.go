@@ -54,20 +54,24 @@ func (s *Service) findPendingPage(ctx context.Context, caller reader, message *b
 	return indexes, ctx.Err() == nil
 }
 
-// ListEvidence returns a page of the entries that convicted members.
+// ListEvidence returns a page of the entries that convicted members. The state keeps the evidence of a deleted one.
 func (s *Service) ListEvidence(ctx context.Context, message *bulwarkv1.ListEvidenceRequest) (*bulwarkv1.ListEvidenceResponse, error) {
 	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var indexes []uint64
+	response, retainedIndex := new(bulwarkv1.ListEvidenceResponse), s.Store.GetStart().LogSize
 	for _, conviction := range caller.directory.ListConvictions() {
-		if conviction.Index >= message.GetStartIndex() {
+		if conviction.Index >= max(message.GetStartIndex(), retainedIndex) {
 			indexes = append(indexes, conviction.Index)
 		}
+		if conviction.Index < retainedIndex && message.GetIncludesDeleted() {
+			response.DeletedEvidence = append(response.DeletedEvidence, &bulwarkv1.DeletedEvidence{Index: conviction.Index, Evidence: conviction.Evidence.Encode()})
+		}
 	}
-	certificates, nextIndex, err := s.provePage(ctx, indexes)
-	return &bulwarkv1.ListEvidenceResponse{Certificates: certificates, NextIndex: nextIndex}, err
+	response.Certificates, response.NextIndex, err = s.provePage(ctx, indexes)
+	return response, err
 }
 
 // provePage proves the first maxPageLength of indexes. It also returns the one

@@ -37,7 +37,8 @@ func (s *Service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) 
 		return nil, err
 	}
 	terms := describe.FoldTerms(message.GetTerms())
-	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(ctx context.Context, index uint64, entry *certificate.Entry) (bool, *bulwarkv1.Refusal) {
+	start := s.Store.GetStart()
+	indexes, nextIndex, refusal := s.scanLog(ctx, message, start, func(ctx context.Context, index uint64, entry *certificate.Entry) (bool, *bulwarkv1.Refusal) {
 		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() ||
 			entry.Request.NeedsRules5() && !message.GetIncludesRules5Requests() {
 			return false, nil
@@ -49,7 +50,11 @@ func (s *Service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) 
 		return nil, s.ReportRefusal(refusal)
 	}
 	certificates, _, err := s.provePage(ctx, indexes)
-	return &bulwarkv1.SearchResponse{Certificates: certificates, NextIndex: nextIndex}, err
+	response := &bulwarkv1.SearchResponse{Certificates: certificates, NextIndex: nextIndex}
+	if nextIndex == 0 && segment.NewTimeTarget(certificate.Timestamp(message.GetStartTimeUs())).IsBefore(start) {
+		response.RetainedFromIndex = start.LogSize
+	}
+	return response, err
 }
 
 func (s *Service) matchesSearch(ctx context.Context, caller reader, index uint64, entry *certificate.Entry, terms []string, includesCandidates bool) bool {
@@ -126,35 +131,39 @@ func (s *Service) findUse(ctx context.Context, caller reader, index uint64, appr
 	return words
 }
 
-// findScanRange returns the entries [first, end) that message selects.
-func (s *Service) findScanRange(ctx context.Context, message *bulwarkv1.SearchRequest) (first, end uint64, _ error) {
+// findScanRange returns the entries [first, end) from logStart on that message selects.
+func (s *Service) findScanRange(ctx context.Context, message *bulwarkv1.SearchRequest, logStart segment.Position) (first, end uint64, _ error) {
+	findIndex := func(microseconds int64) (uint64, error) {
+		if microseconds <= 0 || segment.NewTimeTarget(certificate.Timestamp(microseconds)).IsBefore(logStart) {
+			return logStart.LogSize, nil
+		}
+		position, err := s.GetStore(ctx).FindPosition(certificate.Timestamp(microseconds))
+		return position.LogSize, err
+	}
 	end = s.Store.Tip().Header.LogSize
 	if message.GetEndIndex() != 0 {
 		end = min(end, message.GetEndIndex())
 	}
 	if endTime := message.GetEndTimeUs(); endTime > 0 {
-		position, err := s.GetStore(ctx).FindPosition(certificate.Timestamp(endTime))
+		index, err := findIndex(endTime)
 		if err != nil {
 			return 0, 0, err
 		}
-		end = min(end, position.LogSize)
+		end = min(end, index)
 	}
-	if startTime := message.GetStartTimeUs(); startTime > 0 {
-		position, err := s.GetStore(ctx).FindPosition(certificate.Timestamp(startTime))
-		return min(position.LogSize, end), end, err
-	}
-	return 0, end, nil
+	first, err := findIndex(message.GetStartTimeUs())
+	return min(first, end), end, err
 }
 
 // scanLog returns the indexes of matching entries in descending order, and the
 // end index that continues the scan, or 0.
-func (s *Service) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, isMatch func(context.Context, uint64, *certificate.Entry) (bool, *bulwarkv1.Refusal)) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
+func (s *Service) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, logStart segment.Position, isMatch func(context.Context, uint64, *certificate.Entry) (bool, *bulwarkv1.Refusal)) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
 	ctx, release, hasSlot := s.scanSlots.Acquire(ctx)
 	if !hasSlot {
 		return nil, 0, prover.OverloadedRefusal
 	}
 	defer release()
-	first, end, err := s.findScanRange(ctx, message)
+	first, end, err := s.findScanRange(ctx, message, logStart)
 	if err != nil {
 		return nil, 0, s.ConvertStoreError(err)
 	}

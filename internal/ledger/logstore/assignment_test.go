@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -156,5 +157,26 @@ func TestVerifyLocalResumesAfterARestart(t *testing.T) {
 		if _, err := verifyAfterRestart(3, totalCount); !errors.Is(err, segment.ErrUnavailable) {
 			t.Fatalf("VerifyLocal with a damaged segment = %v, expected ErrUnavailable", err)
 		}
+	}
+}
+
+func TestVerifyLocalReadsAFileThatWasCopiedIntoAGap(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(600, 3)
+	for _, isLostAfterItsRead := range []bool{false, true} {
+		fileSystem := f.newFilledDisk()
+		verify := func() error {
+			_, err := f.open(fileSystem).VerifyLocal(t.Context(), 1, f.Tip.Height, skipThrottle)
+			return err
+		}
+		if isLostAfterItsRead {
+			require.NoError(t, verify())
+		}
+		path := listFiles(fileSystem, segment.Extension)[2]
+		data := readFile(t, fileSystem, path)
+		require.NoError(t, fileSystem.Remove(path))
+		require.Equal(t, "whether a gap fails the verification", errors.Is(verify(), segment.ErrUnavailable), true)
+		data[100]++
+		require.NoError(t, disk.WriteFileAtomically(fileSystem, path, data))
+		require.Equal(t, "whether a damaged copy fails the verification", errors.Is(verify(), segment.ErrUnavailable), true)
 	}
 }

@@ -25,6 +25,8 @@ type verificationState struct {
 	mutex sync.Mutex
 	// progress is nil until it has been loaded.
 	progress *verificationProgress
+	// stored is the last progress that has been loaded or written.
+	stored verificationProgress
 }
 
 // VerifyLocal reads every local segment with a block up to endHeight from the disk, and not from the page cache. It returns nil only if
@@ -44,8 +46,10 @@ func (s *Store) VerifyLocal(ctx context.Context, passID, endHeight uint64, throt
 	}
 	if s.verification.progress == nil || s.verification.progress.passID != passID {
 		s.verification.progress = s.loadVerificationProgress(passID)
+		s.verification.stored = *s.verification.progress
 	}
 	progress := s.verification.progress
+	s.storeVerificationProgress(*progress) // for a gap that has appeared in the part that was read
 	for _, segment := range s.ListSegments() {
 		if segment.End.BlockCount <= progress.nextHeight || max(segment.Start.BlockCount, progress.nextHeight) > endHeight {
 			continue
@@ -84,13 +88,16 @@ func (s *Store) checkLocal(endHeight uint64) (hasEvicted bool, err error) {
 	return hasEvicted, nil
 }
 
-// storeVerificationProgress stores no height beyond local damage, since the list of
-// that is only a hint. It only logs a failed write, which costs a repeated read.
+// storeVerificationProgress stores no height beyond a local gap: the list of damage is only a hint, and an operator
+// may copy any file into a gap before the next start. It only logs a failed write, which costs a repeated read.
 func (s *Store) storeVerificationProgress(progress verificationProgress) {
 	for _, gap := range s.Gaps() {
-		if gap.IsDamaged && !s.isEvictedAt(gap.FirstHeight) {
+		if !s.isEvictedAt(gap.FirstHeight) {
 			progress.nextHeight = min(progress.nextHeight, gap.FirstHeight)
 		}
+	}
+	if progress == s.verification.stored {
+		return
 	}
 	data := segment.EncodeRecord(verificationMagic, segment.RecordOverhead+2*8, func(builder *cryptobyte.Builder) {
 		builder.AddUint64(progress.passID)
@@ -98,7 +105,9 @@ func (s *Store) storeVerificationProgress(progress verificationProgress) {
 	})
 	if err := disk.WriteFileAtomically(s.fileSystem, s.getPath(verificationName), data); err != nil {
 		s.logger.Warn("cannot store the progress of the log's verification; a restart will repeat a part of it", "error", err)
+		return
 	}
+	s.verification.stored = progress
 }
 
 // loadVerificationProgress returns the stored progress of passID, or the start of that pass.

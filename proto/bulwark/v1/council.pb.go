@@ -2360,10 +2360,12 @@ func (x *ListUnacknowledgedResponse) GetNextIndex() uint64 {
 }
 
 type ListEvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartIndex    uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// Also returns all of deleted_evidence, whatever start_index is.
+	IncludesDeleted bool `protobuf:"varint,2,opt,name=includes_deleted,json=includesDeleted,proto3" json:"includes_deleted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListEvidenceRequest) Reset() {
@@ -2403,17 +2405,80 @@ func (x *ListEvidenceRequest) GetStartIndex() uint64 {
 	return 0
 }
 
-type ListEvidenceResponse struct {
+func (x *ListEvidenceRequest) GetIncludesDeleted() bool {
+	if x != nil {
+		return x.IncludesDeleted
+	}
+	return false
+}
+
+// Evidence whose entry the member has deleted after the council's retention. The
+// evidence verifies by itself, but its index is only the member's claim.
+type DeletedEvidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	NextIndex     uint64                 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Evidence      []byte                 `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *DeletedEvidence) Reset() {
+	*x = DeletedEvidence{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedEvidence) ProtoMessage() {}
+
+func (x *DeletedEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedEvidence.ProtoReflect.Descriptor instead.
+func (*DeletedEvidence) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DeletedEvidence) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DeletedEvidence) GetEvidence() []byte {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+type ListEvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the entries that the member has not deleted.
+	Certificates    [][]byte           `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	NextIndex       uint64             `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	DeletedEvidence []*DeletedEvidence `protobuf:"bytes,3,rep,name=deleted_evidence,json=deletedEvidence,proto3" json:"deleted_evidence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2490,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2503,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2453,6 +2518,13 @@ func (x *ListEvidenceResponse) GetNextIndex() uint64 {
 		return x.NextIndex
 	}
 	return 0
+}
+
+func (x *ListEvidenceResponse) GetDeletedEvidence() []*DeletedEvidence {
+	if x != nil {
+		return x.DeletedEvidence
+	}
+	return nil
 }
 
 // An event is a pending entry, its decision, a break-glass approval, a suspension or a conviction.
@@ -2475,7 +2547,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2559,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2572,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2552,7 +2624,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2636,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2649,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2609,7 +2681,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2693,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2706,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2674,7 +2746,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2758,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2771,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2731,7 +2803,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2815,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2828,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 type GetPolicyResponse struct {
@@ -2785,7 +2857,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2869,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2882,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2902,7 +2974,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2986,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +2999,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2956,7 +3028,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3040,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3053,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -3019,7 +3091,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3103,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3116,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Principal) GetName() string {
@@ -3114,7 +3186,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3198,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3211,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Period) GetStartsAtUs() int64 {
@@ -3166,7 +3238,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3250,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3263,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RoleGrant) GetRole() string {
@@ -3227,7 +3299,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3311,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3324,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3309,7 +3381,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3393,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3406,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3363,7 +3435,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3447,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3460,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3421,7 +3493,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3505,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3518,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListOperationsRequest) GetStartName() string {
@@ -3489,7 +3561,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3573,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3586,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
@@ -3545,7 +3617,7 @@ type ActiveOperation struct {
 
 func (x *ActiveOperation) Reset() {
 	*x = ActiveOperation{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3629,7 @@ func (x *ActiveOperation) String() string {
 func (*ActiveOperation) ProtoMessage() {}
 
 func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3642,7 @@ func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
 func (*ActiveOperation) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ActiveOperation) GetResource() string {
@@ -3612,7 +3684,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3696,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3709,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Resource) GetName() string {
@@ -3680,7 +3752,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[49]
+	mi := &file_bulwark_v1_council_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3764,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[49]
+	mi := &file_bulwark_v1_council_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3777,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3769,15 +3841,17 @@ type SearchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In descending log order.
 	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	// The end_index that continues the scan, or 0 at the start of the log or of the time range.
-	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The end_index that continues the scan, or 0 at the start of the retained log or of the time range.
+	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// The first index of the retained log, if the scan has ended there and the range reaches before it. Otherwise 0.
+	RetainedFromIndex uint64 `protobuf:"varint,3,opt,name=retained_from_index,json=retainedFromIndex,proto3" json:"retained_from_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[50]
+	mi := &file_bulwark_v1_council_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3863,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[50]
+	mi := &file_bulwark_v1_council_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3876,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{50}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3815,6 +3889,13 @@ func (x *SearchResponse) GetCertificates() [][]byte {
 func (x *SearchResponse) GetNextIndex() uint64 {
 	if x != nil {
 		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetRetainedFromIndex() uint64 {
+	if x != nil {
+		return x.RetainedFromIndex
 	}
 	return 0
 }
@@ -4018,14 +4099,19 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x1aListUnacknowledgedResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"6\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"a\n" +
 	"\x13ListEvidenceRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
-	"startIndex\"Y\n" +
+	"startIndex\x12)\n" +
+	"\x10includes_deleted\x18\x02 \x01(\bR\x0fincludesDeleted\"C\n" +
+	"\x0fDeletedEvidence\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bevidence\x18\x02 \x01(\fR\bevidence\"\xa1\x01\n" +
 	"\x14ListEvidenceResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\xe5\x01\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12F\n" +
+	"\x10deleted_evidence\x18\x03 \x03(\v2\x1b.bulwark.v1.DeletedEvidenceR\x0fdeletedEvidence\"\xe5\x01\n" +
 	"\x11ListEventsRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x1b\n" +
@@ -4132,11 +4218,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x0fincludes_fleets\x18\x06 \x01(\bR\x0eincludesFleets\x12 \n" +
 	"\fmin_log_size\x18\a \x01(\x04R\n" +
 	"minLogSize\x128\n" +
-	"\x18includes_rules5_requests\x18\b \x01(\bR\x16includesRules5Requests\"S\n" +
+	"\x18includes_rules5_requests\x18\b \x01(\bR\x16includesRules5Requests\"\x83\x01\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex*\xe7\x02\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12.\n" +
+	"\x13retained_from_index\x18\x03 \x01(\x04R\x11retainedFromIndex*\xe7\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x14\n" +
@@ -4191,7 +4278,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                        // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                    // 1: bulwark.v1.Refusal
@@ -4224,29 +4311,30 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*ListUnacknowledgedRequest)(nil),  // 28: bulwark.v1.ListUnacknowledgedRequest
 	(*ListUnacknowledgedResponse)(nil), // 29: bulwark.v1.ListUnacknowledgedResponse
 	(*ListEvidenceRequest)(nil),        // 30: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),       // 31: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),          // 32: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 33: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),              // 34: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),             // 35: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),           // 36: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),          // 37: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),      // 38: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil),     // 39: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),                  // 40: bulwark.v1.Principal
-	(*Period)(nil),                     // 41: bulwark.v1.Period
-	(*RoleGrant)(nil),                  // 42: bulwark.v1.RoleGrant
-	(*PrincipalKey)(nil),               // 43: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),       // 44: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),      // 45: bulwark.v1.ListResourcesResponse
-	(*ListOperationsRequest)(nil),      // 46: bulwark.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),     // 47: bulwark.v1.ListOperationsResponse
-	(*ActiveOperation)(nil),            // 48: bulwark.v1.ActiveOperation
-	(*Resource)(nil),                   // 49: bulwark.v1.Resource
-	(*SearchRequest)(nil),              // 50: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),             // 51: bulwark.v1.SearchResponse
-	nil,                                // 52: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                                // 53: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*DeletedEvidence)(nil),            // 31: bulwark.v1.DeletedEvidence
+	(*ListEvidenceResponse)(nil),       // 32: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),          // 33: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 34: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),              // 35: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),             // 36: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),           // 37: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),          // 38: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),      // 39: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),     // 40: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),                  // 41: bulwark.v1.Principal
+	(*Period)(nil),                     // 42: bulwark.v1.Period
+	(*RoleGrant)(nil),                  // 43: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),               // 44: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),       // 45: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),      // 46: bulwark.v1.ListResourcesResponse
+	(*ListOperationsRequest)(nil),      // 47: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),     // 48: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),            // 49: bulwark.v1.ActiveOperation
+	(*Resource)(nil),                   // 50: bulwark.v1.Resource
+	(*SearchRequest)(nil),              // 51: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),             // 52: bulwark.v1.SearchResponse
+	nil,                                // 53: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                                // 54: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -4262,59 +4350,60 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	18, // 10: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
 	18, // 11: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
 	2,  // 12: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	52, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	53, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	40, // 15: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	43, // 16: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	41, // 17: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
-	42, // 18: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
-	41, // 19: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
-	41, // 20: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	49, // 21: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	48, // 22: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
-	3,  // 23: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 24: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	11, // 25: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	11, // 26: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	13, // 27: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	15, // 28: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	20, // 29: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	22, // 30: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	24, // 31: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	26, // 32: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	28, // 33: bulwark.v1.CouncilService.ListUnacknowledged:input_type -> bulwark.v1.ListUnacknowledgedRequest
-	30, // 34: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	32, // 35: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	34, // 36: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	36, // 37: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	38, // 38: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	44, // 39: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	46, // 40: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
-	50, // 41: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 42: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 43: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	12, // 44: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	12, // 45: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	14, // 46: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	16, // 47: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	21, // 48: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	23, // 49: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	25, // 50: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	27, // 51: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	29, // 52: bulwark.v1.CouncilService.ListUnacknowledged:output_type -> bulwark.v1.ListUnacknowledgedResponse
-	31, // 53: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	33, // 54: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	35, // 55: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	37, // 56: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	39, // 57: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	45, // 58: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	47, // 59: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
-	51, // 60: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	53, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	54, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	31, // 15: bulwark.v1.ListEvidenceResponse.deleted_evidence:type_name -> bulwark.v1.DeletedEvidence
+	41, // 16: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	44, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	42, // 18: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	43, // 19: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	42, // 20: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	42, // 21: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	50, // 22: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	49, // 23: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	3,  // 24: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 25: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	11, // 26: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	11, // 27: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	13, // 28: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	15, // 29: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	20, // 30: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	22, // 31: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	24, // 32: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	26, // 33: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	28, // 34: bulwark.v1.CouncilService.ListUnacknowledged:input_type -> bulwark.v1.ListUnacknowledgedRequest
+	30, // 35: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	33, // 36: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	35, // 37: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	37, // 38: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	39, // 39: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	45, // 40: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	47, // 41: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	51, // 42: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 43: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 44: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	12, // 45: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	12, // 46: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	14, // 47: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	16, // 48: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	21, // 49: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	23, // 50: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	25, // 51: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	27, // 52: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	29, // 53: bulwark.v1.CouncilService.ListUnacknowledged:output_type -> bulwark.v1.ListUnacknowledgedResponse
+	32, // 54: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	34, // 55: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	36, // 56: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	38, // 57: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	40, // 58: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	46, // 59: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	48, // 60: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	52, // 61: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	43, // [43:62] is the sub-list for method output_type
+	24, // [24:43] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -4329,7 +4418,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

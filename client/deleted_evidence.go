@@ -1,0 +1,65 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// DeletedEvidence is evidence whose entry has been deleted after the council's retention.
+type DeletedEvidence struct {
+	// Index is that of the entry. It has no certificate, but more than f members have stated it.
+	Index    uint64
+	Evidence *certificate.Evidence
+}
+
+// ListDeletedEvidence returns, in log order, the verified evidence whose entries more than f members have deleted.
+// Together with an earlier ListEvidence it covers every conviction. During a deletion, both may have the same one.
+func (c *Client) ListDeletedEvidence(ctx context.Context, signer Signer) ([]DeletedEvidence, error) {
+	type statement struct {
+		index   uint64
+		encoded string
+	}
+	plan := queryPlan{needsAgreement: true, expectsAbsence: true, hedgeDelay: scanHedgeDelay}
+	answers, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (map[statement]bool, claim, error) {
+		response, err := e.getService().ListEvidence(ctx, &bulwarkv1.ListEvidenceRequest{StartIndex: math.MaxUint64, IncludesDeleted: true})
+		if err != nil {
+			return nil, claimNothing, err
+		}
+		statements := make(map[statement]bool)
+		for _, deleted := range response.GetDeletedEvidence() {
+			statements[statement{deleted.GetIndex(), string(deleted.GetEvidence())}] = true
+		}
+		return statements, claimAbsence, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	memberCounts := make(map[statement]int)
+	for _, statements := range answers {
+		for stated := range statements {
+			memberCounts[stated]++
+		}
+	}
+	var list []DeletedEvidence
+	for stated, memberCount := range memberCounts {
+		if memberCount <= c.Council().Membership().FaultLimit() {
+			continue
+		}
+		evidence, err := certificate.ParseEvidence([]byte(stated.encoded))
+		if err == nil {
+			err = evidence.Verify(c.Council())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the evidence of the deleted entry %d: %w", stated.index, err)
+		}
+		list = append(list, DeletedEvidence{stated.index, evidence})
+	}
+	slices.SortFunc(list, func(a, b DeletedEvidence) int { return cmp.Compare(a.Index, b.Index) })
+	return list, nil
+}

@@ -1,0 +1,75 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// runWithDeletedStart calls test once the entries of prepare have been deleted, and 40 approvals after them.
+func runWithDeletedStart(t *testing.T, prepare, test func(t *testing.T, f *fixture)) {
+	t.Helper()
+	apitest.RunWithLayout(t, 4, segment.Layout{FrameBits: 2, SegmentBits: 4}, func(t *testing.T, council *apitest.Council) {
+		f := newFixture(t, council)
+		prepare(t, f)
+		for range 80 {
+			apitest.Submit(t, f.client, "eng-0002", apitest.NewOpening(20), certificate.OutcomeApproved)
+		}
+		store := f.Store()
+		require.Value(store.Sync())
+		require.NoError(t, store.SetMinIndex(f.LogSize()-40))
+		require.NoError(t, store.DeleteExpired(t.Context(), store.NewReader(t.Context(), nil).ReadEdgeHashes))
+		test(t, f)
+	})
+}
+
+func TestEvidenceIsListedAfterTheDeletionOfItsEntry(t *testing.T) {
+	auditor := apitest.NewSigner("auditor-0")
+	var old, recent *client.Result
+	runWithDeletedStart(t, func(t *testing.T, f *fixture) {
+		old = require.Value(f.client.SubmitEvidence(apitest.NewContext(t), auditor, f.Equivocate(3)))
+	}, func(t *testing.T, f *fixture) {
+		ctx := apitest.NewContext(t)
+		recent = require.Value(f.client.SubmitEvidence(ctx, auditor, f.Equivocate(1)))
+		listed, err := f.client.ListEvidence(ctx, auditor)
+		if err != nil || len(listed) != 1 || listed[0].Certificate.Index != recent.Certificate.Index {
+			t.Fatalf("ListEvidence = %v, %v; expected the entry %d", listed, err, recent.Certificate.Index)
+		}
+		deleted, err := f.client.ListDeletedEvidence(ctx, auditor)
+		if err != nil || len(deleted) != 1 || deleted[0].Index != old.Certificate.Index || deleted[0].Evidence.Member() != 3 {
+			t.Fatalf("ListDeletedEvidence = %v, %v; expected member 3 at index %d", deleted, err, old.Certificate.Index)
+		}
+	})
+}
+
+func TestSearchCoversTheRetainedLog(t *testing.T) {
+	runWithDeletedStart(t, func(*testing.T, *fixture) {}, func(t *testing.T, f *fixture) {
+		start, longAgo := f.Store().GetStart(), time.Unix(1000, 0)
+		retainedCount := 0
+		for _, encoded := range require.Value(f.Store().ReadEntries(start.LogSize, f.LogSize())) {
+			if require.Value(certificate.ParseEntry(encoded)).Request != nil {
+				retainedCount++
+			}
+		}
+		for name, test := range map[string]struct {
+			filter            client.SearchFilter
+			resultCount       int
+			retainedFromIndex uint64
+		}{
+			"no range":                    {client.SearchFilter{}, retainedCount, start.LogSize},
+			"a start in the deleted part": {client.SearchFilter{Since: longAgo}, retainedCount, start.LogSize},
+			"an end in the deleted part":  {client.SearchFilter{Until: longAgo}, 0, start.LogSize},
+			"the retained part":           {client.SearchFilter{Since: (start.Time + 1).Time()}, retainedCount, 0},
+		} {
+			page, err := f.client.SearchWithFilter(apitest.NewContext(t), apitest.NewSigner("auditor-0"), test.filter, 0)
+			require.NoError(t, err)
+			require.Equal(t, "the results of a search with "+name, len(page.Results), test.resultCount)
+			require.Equal(t, "the retained index of a search with "+name, page.RetainedFromIndex, test.retainedFromIndex)
+		}
+	})
+}
