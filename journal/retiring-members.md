@@ -64,7 +64,7 @@ I first meant to delete it too, but a machine that is replaced at its own addres
 - If fewer than f + 1 members keep the whole log, one that withholds its statement delays the disposal until it is replaced. `status` names it.
 - A retiring machine learns of later changes from the members' API ports, since they refuse its key on the peer port. Behind a firewall it refused them after a rotation.
   A member now presents its earlier transport keys in turn (`TestRemovedMemberServesAMemberThatHasRotatedSince`), so only a machine that knows none of those needs a current `council.json`.
-- A machine whose address was taken over cannot serve. In a trial with its last intact copies of two segments, the removal stayed open, and completed 3 s after those files were copied to one member.
+- A machine whose address was taken over [dials the members](bugs/storage/displaced-machine-cannot-serve.md) to serve them.
 - `BulwarkVerificationOverdue` fires after 5 days. An alert on any pending verification would fire for days after each planned change.
 
 **Tests.** `TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored` runs five processes, damages the four that stay, removes the fifth and rotates all keys.

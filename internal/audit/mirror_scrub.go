@@ -22,8 +22,12 @@ import (
 
 const (
 	scrubStateName = "scrub.json"
-	// defaultScrubEntryCount entries take their turn in each check. A mirror with fewer is checked whole.
+	// At least defaultScrubEntryCount entries take their turn in each check. A mirror with fewer is checked whole.
 	defaultScrubEntryCount = 1_000_000
+	// A turn has the share of the mirror that completes a round in scrubPeriod, for the time since the last check.
+	scrubPeriod = 30 * 24 * time.Hour
+	// maxScrubInterval bounds that time. A longer turn could exceed the timeout of a job, and would then grow for ever.
+	maxScrubInterval = 24 * time.Hour
 	// minSegmentScrubCost is the cost of a small segment, in entries.
 	minSegmentScrubCost = 1024
 )
@@ -91,6 +95,20 @@ func (p *scrubPlan) selectModified(paths []string, workerCount int) []bool {
 	return isModified
 }
 
+func getScrubCost(segmentRange segment.SegmentRange) uint64 {
+	return max(segmentRange.End.LogSize-segmentRange.Start.LogSize, minSegmentScrubCost)
+}
+
+// computeDueCost returns the share of the cost of ranges that has become due since the last check.
+func (p *scrubPlan) computeDueCost(ranges []segment.SegmentRange) uint64 {
+	var totalCost uint64
+	for _, segmentRange := range ranges {
+		totalCost += getScrubCost(segmentRange)
+	}
+	interval := min(max(time.Since(p.checkedAt), 0), maxScrubInterval)
+	return uint64(float64(totalCost) * interval.Seconds() / scrubPeriod.Seconds())
+}
+
 // selectSegments reports for each of ranges whether the check starts with it, and advances the turn.
 func (m *Mirror) selectSegments(ranges []segment.SegmentRange) []bool {
 	paths := make([]string, len(ranges))
@@ -99,10 +117,11 @@ func (m *Mirror) selectSegments(ranges []segment.SegmentRange) []bool {
 	}
 	isSelected, next := m.scrub.selectModified(paths, m.reader.config.WorkerCount), &m.scrub.next
 	first := sort.Search(len(ranges), func(i int) bool { return ranges[i].End.BlockCount > next.NextHeight })
-	for count, cost := 0, uint64(0); count < len(ranges) && cost < m.reader.scrubEntryCount; count++ {
+	budget := max(m.reader.scrubEntryCount, m.scrub.computeDueCost(ranges))
+	for count, cost := 0, uint64(0); count < len(ranges) && cost < budget; count++ {
 		i := (first + count) % len(ranges)
 		isSelected[i], next.NextHeight = true, ranges[i].End.BlockCount
-		cost += max(ranges[i].End.LogSize-ranges[i].Start.LogSize, minSegmentScrubCost)
+		cost += getScrubCost(ranges[i])
 	}
 	for i, segment := range ranges {
 		// A repair needs the headers on both sides of a gap, and the active file that before it.

@@ -121,3 +121,20 @@ func TestDigestsOfOldSegmentsLeaveTheManifestOnce(t *testing.T) {
 		require.Equal(t, "the digests in both files", lineCount+len(mirror.manifest.Segments), len(checks))
 	}
 }
+
+func TestDailyUpdatesCheckAMirrorWithinThirtyDays(t *testing.T) {
+	t.Parallel()
+	m := newLargeMirror(t, 20_000)
+	segments := m.listSegments()
+	const damagedOrdinal = 35
+	m.flipBit(segments[damagedOrdinal], true)
+	repairCount := 0
+	for range 30 {
+		require.NoError(t, os.Chtimes(filepath.Join(m.directory, scrubStateName), time.Time{}, time.Now().Add(-24*time.Hour)))
+		if repairCount += m.update(nil); repairCount > 0 {
+			break
+		}
+	}
+	require.Equal(t, "the repairs in 30 days", repairCount, 1)
+	m.requireIntact()
+}

@@ -26,9 +26,9 @@ func newAuditMirrorCommand() *cobra.Command {
 		Short: "Keep a verified copy of the log, for audits without the council",
 		Long: `Copy the log, its membership changes and its latest checkpoint to a directory, and
 verify all of it. Running the command again adds what is new, and repairs the files that
-are missing or have been modified. It also checks a million of the older entries in
-turn; --check-all checks all of them. The other audit commands read the directory with
---source, also while it is being updated.`,
+are missing or have been modified. It also checks the older entries in turn, so that
+updates at least once a day cover them in 30 days; --check-all checks all of them. The other
+audit commands read the directory with --source, also while it is being updated.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			mirror, err := reader.OpenMirror(outputPath)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"

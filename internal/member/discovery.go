@@ -73,7 +73,7 @@ func (m *member) readCommitVote() certificate.Hash {
 }
 
 // queryMember asks peer until it answers or ctx ends. It tries the peer port first, since a firewall may
-// close the API to members. It needs the API if the peer's membership has no key of this member.
+// close the API to members. It needs the API if the peer's membership has no key of this machine.
 func (m *member) queryMember(ctx context.Context, council *certificate.Council, peer certificate.Member, tips *tipReports) (trustroot.Answer, error) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
@@ -115,7 +115,7 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 	}
 }
 
-// queryPeerPort asks peer once. After a key mismatch it accepts an unauthenticated answer, but only one with a successor.
+// queryPeerPort asks peer once. After a key mismatch, as on a machine that its own membership does not name yet, it accepts an unauthenticated answer, but only one with a successor.
 func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council, peer certificate.Member, tips *tipReports) (trustroot.Answer, error) {
 	status, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
 	if err == nil {

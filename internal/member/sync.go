@@ -49,7 +49,7 @@ func (m *member) newSyncConfig(bytesPerSecond int) statesync.Config {
 	return statesync.Config{
 		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, SelectRepairable: m.selectRepairable, ConfirmTransitions: m.confirmTransitions,
-		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream,
+		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream, HasOffered: m.transport.HasOffered,
 	}
 }
 
@@ -63,6 +63,8 @@ func (m *member) startSync() {
 		}
 		server.ServeStream(ctx, from, stream)
 	})
+	m.transport.AcceptOffers(m.isDisplacedKey)
+	m.runPeriodically(offerRetryDelay, m.offerStreams)
 	m.runPeriodically(storeSyncInterval, m.syncStore)
 	m.runPeriodically(snapshotInterval, m.ledger.SaveSnapshot)
 	m.runPeriodically(repairInterval, func() error { m.repairLog(); return nil })

@@ -103,9 +103,16 @@ func (t *Transport) serveInbound(ctx context.Context, conn *socket) {
 		t.config.Logger.Debug("inbound handshake failed", "address", conn.RemoteAddr(), "error", err)
 		return
 	}
-	if s.tls.ConnectionState().NegotiatedProtocol == streamProtocol {
+	switch s.tls.ConnectionState().NegotiatedProtocol {
+	case streamProtocol:
 		t.handshakes.remove(conn)
 		s.serveStream(ctx)
+		return
+	case offerProtocol:
+		t.handshakes.remove(conn)
+		if stream, err := s.startStream(); err == nil {
+			t.offers.put(s.remoteKey, stream)
+		}
 		return
 	}
 	defer t.handshakes.remove(conn) // A peer that withholds its hello stays in the bounded set.

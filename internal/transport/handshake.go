@@ -20,6 +20,7 @@ import (
 const (
 	peerProtocol   = "bulwark-peer/5"
 	streamProtocol = "bulwark-stream/1"
+	offerProtocol  = "bulwark-offer/1"
 
 	// dialTimeout is short, so that a lost SYN does not delay the recovery from a partition.
 	dialTimeout = 2 * time.Second
@@ -67,10 +68,14 @@ func (t *Transport) findLocalKey() (certificate.PublicKey, *tls.Certificate, boo
 
 // identifyPeer returns the peer whose transport key the other side presented. A machine
 // that has been replaced serves streams, and nothing else, to the one that now has its member ID.
+// An offered stream has no peer.
 func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, certificate.PublicKey, error) {
 	key, err := auth.GetPeerKey(state)
 	if err != nil {
 		return nil, key, err
+	}
+	if state.NegotiatedProtocol == offerProtocol {
+		return nil, key, t.offers.checkKey(key)
 	}
 	_, _, isMember := t.findLocalKey()
 	mayBeSuccessor := !isMember && state.NegotiatedProtocol == streamProtocol
@@ -89,7 +94,7 @@ func (t *Transport) newServerConfig() *tls.Config {
 		key, _, _ := t.findLocalKey()
 		return key
 	})
-	config.NextProtos = []string{peerProtocol, streamProtocol}
+	config.NextProtos = []string{peerProtocol, streamProtocol, offerProtocol}
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true
@@ -101,8 +106,18 @@ func (t *Transport) newServerConfig() *tls.Config {
 }
 
 // dialSession connects to p and authenticates it. The socket is left with the handshake's deadline.
-// overrides modify the TLS configuration.
-func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...func(*tls.Config)) (*session, error) {
+func (p *peer) dialSession(ctx context.Context, protocol string) (*session, error) {
+	return p.dialSessionWith(ctx, protocol, dialOptions{})
+}
+
+// dialOptions changes the keys of a handshake. The zero value uses those that the membership names.
+type dialOptions struct {
+	localCertificate *tls.Certificate
+	// isUnpinned accepts any key of the other side.
+	isUnpinned bool
+}
+
+func (p *peer) dialSessionWith(ctx context.Context, protocol string, options dialOptions) (*session, error) {
 	member, ok := p.transport.findMember(p.id)
 	if !ok {
 		return nil, fmt.Errorf("member %d is not in the membership", p.id)
@@ -112,7 +127,7 @@ func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...fu
 			return current
 		}
 		return member
-	}, protocol, overrides...)
+	}, protocol, options)
 	if err == nil {
 		s.peer = p
 	}
@@ -120,10 +135,13 @@ func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...fu
 }
 
 // dialMember is dialSession for the address and the key that getMember returns. It leaves the session's peer nil.
-func (t *Transport) dialMember(ctx context.Context, getMember func() certificate.Member, protocol string, overrides ...func(*tls.Config)) (*session, error) {
+func (t *Transport) dialMember(ctx context.Context, getMember func() certificate.Member, protocol string, options dialOptions) (*session, error) {
 	member := getMember()
-	localKey, tlsCertificate, ok := t.findLocalKey()
-	if !ok {
+	localKey, localCertificate, ok := t.findLocalKey()
+	switch {
+	case options.localCertificate != nil:
+		localCertificate = options.localCertificate
+	case !ok:
 		return nil, errNoLocalKey
 	}
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -135,11 +153,11 @@ func (t *Transport) dialMember(ctx context.Context, getMember func() certificate
 	// A key that was rotated during the dial would make the connection close after retiredTickLimit.
 	member = getMember()
 	config := auth.NewClientConfig(member.TransportKey)
-	config.Certificates = []tls.Certificate{*tlsCertificate}
+	config.Certificates = []tls.Certificate{*localCertificate}
 	config.NextProtos = []string{protocol}
 	config.DynamicRecordSizingDisabled = true
-	for _, override := range overrides {
-		override(config)
+	if options.isUnpinned {
+		config.VerifyConnection = nil
 	}
 	s := &session{socket: &socket{Conn: nonblock.Wrap(conn)}, remoteKey: member.TransportKey, localKey: localKey}
 	s.tls = tls.Client(s.socket, config)

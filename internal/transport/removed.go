@@ -53,11 +53,15 @@ func (c answerObserver) Read(buffer []byte) (int, error) {
 // OpenRemovedMemberStream is OpenStream to a member of an earlier membership. Its key is retired and may have leaked,
 // so the caller must authenticate all its data. After a stream that got no answer, the next one presents another local key.
 func (t *Transport) OpenRemovedMemberStream(ctx context.Context, to certificate.Member) (net.Conn, error) {
-	ordinal := t.removedKeys.getOrdinal(to.TransportKey)
-	s, err := t.dialMember(ctx, func() certificate.Member { return to }, streamProtocol, func(config *tls.Config) {
-		keys := t.listLocalKeys(config.Certificates[0])
-		config.Certificates = []tls.Certificate{keys[ordinal%len(keys)]}
-	})
+	if t.HasOffered(to.TransportKey) {
+		return t.offers.take(ctx, to.TransportKey)
+	}
+	_, current, ok := t.findLocalKey()
+	if !ok {
+		return nil, errNoLocalKey
+	}
+	keys, ordinal := t.listLocalKeys(*current), t.removedKeys.getOrdinal(to.TransportKey)
+	s, err := t.dialMember(ctx, func() certificate.Member { return to }, streamProtocol, dialOptions{localCertificate: &keys[ordinal%len(keys)]})
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -40,31 +40,30 @@ func (t *Transport) HandleStream(handler StreamHandler) {
 // OpenStream opens an authenticated connection to a peer's StreamHandler. ctx
 // bounds only the opening. The caller sets deadlines and closes the stream.
 func (t *Transport) OpenStream(ctx context.Context, to certificate.MemberID) (net.Conn, error) {
-	return t.dialStream(ctx, to)
+	return t.dialStream(ctx, to, dialOptions{})
 }
 
-// IsKeyRefusal reports whether a stream failed with err because either side refused the other's key.
-func IsKeyRefusal(err error) bool { return isAuthenticationError(err) }
+// IsKeyRefusal reports whether a stream failed with err because either side refused the other's key,
+// or the membership names none of this machine's.
+func IsKeyRefusal(err error) bool { return isAuthenticationError(err) || errors.Is(err, errNoLocalKey) }
 
 // ListUnpinnedOpeners returns a variant of OpenStream for each local key, since a membership that this member
 // has missed may name any of them. The variants do not authenticate the peer, so its data must prove itself.
 func (t *Transport) ListUnpinnedOpeners() (openers []func(context.Context, certificate.MemberID) (net.Conn, error)) {
 	for _, local := range t.keyring.ListCertificates() {
 		openers = append(openers, func(ctx context.Context, to certificate.MemberID) (net.Conn, error) {
-			return t.dialStream(ctx, to, func(config *tls.Config) {
-				config.Certificates, config.VerifyConnection = []tls.Certificate{*local}, nil
-			})
+			return t.dialStream(ctx, to, dialOptions{localCertificate: local, isUnpinned: true})
 		})
 	}
 	return openers
 }
 
-func (t *Transport) dialStream(ctx context.Context, to certificate.MemberID, overrides ...func(*tls.Config)) (net.Conn, error) {
+func (t *Transport) dialStream(ctx context.Context, to certificate.MemberID, options dialOptions) (net.Conn, error) {
 	p := t.peers[to].Load()
 	if p == nil || to == t.config.Self {
 		return nil, fmt.Errorf("member %d is not a peer", to)
 	}
-	s, err := p.dialSession(ctx, streamProtocol, overrides...)
+	s, err := p.dialSessionWith(ctx, streamProtocol, options)
 	if err != nil {
 		return nil, err
 	}

@@ -110,6 +110,7 @@ type Transport struct {
 	peers         [math.MaxUint8 + 1]atomic.Pointer[peer]
 	streamHandler atomic.Pointer[StreamHandler]
 	removedKeys   removedKeySelector
+	offers        offerSet
 }
 
 // New returns a Transport that has no peers until SetMembership is called.
@@ -147,6 +148,7 @@ func dialTCP(ctx context.Context, member certificate.Member) (net.Conn, error) {
 // after all its goroutines have ended. It fails if the listener is closed earlier.
 func (t *Transport) Run(ctx context.Context) error {
 	var group sync.WaitGroup
+	defer t.offers.closeAll()
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

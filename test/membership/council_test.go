@@ -104,6 +104,12 @@ func (c *council) startJoiner(id certificate.MemberID, site string) string {
 	c.t.Helper()
 	port, err := provision.FindFreeBasePort(certificate.MinMemberCount)
 	require.NoError(c.t, err)
+	return c.startJoinerAt(id, site, port)
+}
+
+// startJoinerAt is startJoiner with the three ports from port on.
+func (c *council) startJoinerAt(id certificate.MemberID, site string, port int) string {
+	c.t.Helper()
 	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", port+offset) }
 	directory := provision.GetMemberPath(c.joinerDirectory, id)
 	c.runCommand(exitSuccess, "member", "keygen", "--dir", directory, "--id", strconv.Itoa(int(id)), "--site", site,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,11 +82,7 @@ func TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored(t *testing.T) {
 	c, stayingIDs := startCouncil(t, 5), []certificate.MemberID{0, 1, 2, 3}
 	activePaths := c.fillFrame(0, 1, 2, 3, removedID)
 	c.Stop(removedID)
-	for _, path := range activePaths[:removedID] {
-		file := require.Value(os.OpenFile(path, os.O_WRONLY, 0))
-		require.Value(file.WriteAt(make([]byte, 200), 4096))
-		require.NoError(t, file.Close())
-	}
+	damageFiles(t, activePaths[:removedID])
 	// A scrub may find the damage first, and the commands then refuse without --force.
 	c.approveProposal(c.proposeChange("remove-members", strconv.Itoa(removedID), "--force"), "--force")
 	c.approveProposal(c.proposeChange("put-members", c.rotateKeys(0), c.rotateKeys(1), c.rotateKeys(2), c.rotateKeys(3), "--force"), "--force")
@@ -112,4 +109,38 @@ func TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored(t *testing.T) {
 	for _, id := range stayingIDs {
 		c.runAs("auditor-0", exitSuccess, "audit", "replay", "--full", "--member", strconv.Itoa(int(id)))
 	}
+}
+
+func damageFiles(t *testing.T, paths []string) {
+	for _, path := range paths {
+		file := require.Value(os.OpenFile(path, os.O_WRONLY, 0))
+		require.Value(file.WriteAt(make([]byte, 200), 4096))
+		require.NoError(t, file.Close())
+	}
+}
+
+// A new machine takes the ID and the address of the one that has the last intact copy. That one then runs at other ports.
+func TestDisplacedMachineServesItsLastIntactCopy(t *testing.T) {
+	t.Parallel()
+	const displacedID = 3
+	c := startCouncil(t, 4)
+	activePaths := c.fillFrame(0, 1, 2, displacedID)
+	c.Stop(displacedID)
+	damageFiles(t, activePaths[:displacedID])
+	displaced, _ := c.Pinned.Membership().Find(displacedID)
+	descriptorPath := c.startJoinerAt(displacedID, displaced.Site, int(netip.MustParseAddrPort(displaced.PeerAddress).Port()))
+	c.approveProposal(c.proposeChange("put-members", descriptorPath, "--force"), "--force")
+	c.WaitUntil("the members that stay have found their damage", func() bool {
+		return !slices.ContainsFunc(c.fetchStatus().Members[:displacedID], func(member memberReport) bool { return member.DamagedSegmentCount == 0 })
+	})
+
+	const anyPort = "127.0.0.1:0"
+	config := memberdir.Config{ID: displacedID, PeerListen: anyPort, APIListen: anyPort, MetricsListen: anyPort}
+	require.NoError(t, os.WriteFile(filepath.Join(provision.GetMemberPath(c.Directory, displacedID), memberdir.ConfigFile), config.Encode(), 0o600))
+	require.NoError(t, c.StartMembers(displacedID))
+	c.WaitUntil("the replacement is verified and every log is whole", func() bool {
+		report := c.fetchStatus()
+		return report.Verification.VerifiedSequence == 1 && !slices.ContainsFunc(report.Members, func(member memberReport) bool { return member.DamagedSegmentCount > 0 })
+	})
+	c.waitUntilVoting()
 }

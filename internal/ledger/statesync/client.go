@@ -34,6 +34,8 @@ type Config struct {
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
 	// OpenRemovedMemberStream, if set, connects to the Server of a retiring member.
 	OpenRemovedMemberStream func(ctx context.Context, to certificate.Member) (net.Conn, error)
+	// HasOffered, if set, reports whether OpenRemovedMemberStream reaches the machine with a transport key without its address.
+	HasOffered func(transportKey certificate.PublicKey) bool
 	// GetLeader returns the member to spare. It is called on any goroutine.
 	GetLeader func() certificate.MemberID
 	// Throttle, if set, paces all downloads from peers together.

@@ -12,7 +12,8 @@ import (
 )
 
 // restoreBelowLostSegment restores an older segment of a gap whose last segment the peers have lost, and reports
-// whether it did. No hash links that segment to the stored log, so the latest membership must certify or confirm it.
+// whether it did. No hash links that segment to the stored log, so the latest membership must certify or confirm it,
+// or a membership change must descend from it.
 func (c *Client) restoreBelowLostSegment(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
 	return peers.tryPeers(ctx, func(source *peer) error {
 		successor, err := c.fetchLastSegmentStart(ctx, peers, source, gap)
@@ -36,13 +37,50 @@ func (c *Client) fetchLastSegmentStart(ctx context.Context, peers *peerSet, sour
 		if err == nil {
 			return verifier.first, nil
 		} else if errors.Is(err, certificate.ErrSupersededMembership) {
-			return c.fetchConfirmedFrame(ctx, peers, source, height)
+			if frame, err := c.fetchConfirmedFrame(ctx, peers, source, height); err == nil {
+				return frame, nil
+			}
+			return c.fetchSegmentStartBelowSeal(ctx, source, gap, height)
 		} else if !errors.Is(err, errUnavailable) {
 			return nil, err
 		}
 		gap.LastHeight = height - 1
 	}
 	return nil, errUnavailable
+}
+
+// fetchSegmentStartBelowSeal returns the first frame of the segment that holds the last membership change up to maxHeight.
+// The council pins that change, so its hashes authenticate the frame even if only source has it.
+func (c *Client) fetchSegmentStartBelowSeal(ctx context.Context, source *peer, gap logstore.Gap, maxHeight uint64) (*segment.Frame, error) {
+	var chain RetiredChain
+	chain.StartAt(c.ledger.Council(), maxHeight)
+	if chain.seal.Height <= gap.FirstHeight {
+		return nil, fmt.Errorf("too few members serve height %d of a retired membership, and the gap has no earlier membership change: %w", maxHeight, errUnavailable)
+	}
+	height, err := source.FindSegment(ctx, chain.seal.Height)
+	if err != nil {
+		return nil, err
+	}
+	if height <= gap.FirstHeight || height > chain.seal.Height {
+		return nil, fmt.Errorf("no segment starts within heights (%d, %d]: %w", gap.FirstHeight, chain.seal.Height, errUnavailable)
+	}
+	frame, err := fetchConsistentFrame(ctx, source, height)
+	if err != nil {
+		return nil, err
+	}
+	if c.ledger.Options().Store.Layout.StartsSegment(frame.GetBlockEnd(0), segment.PositionAfter(&chain.seal)) {
+		return nil, fmt.Errorf("height %d is not in the segment of height %d", height, chain.seal.Height)
+	}
+	for chain.next.Height >= height {
+		length := min(c.computeRangeLength(new(certificate.Header), &chain.next), chain.next.Height+1-height)
+		if err := chain.Extend(ctx, source, chain.next.Height+1-length); err != nil {
+			return nil, err
+		}
+	}
+	if !chain.hasFrame(frame) {
+		return nil, fmt.Errorf("the frame at height %d is no ancestor of the membership change at height %d", height, chain.seal.Height)
+	}
+	return frame, nil
 }
 
 // fetchConfirmedFrame returns source's frame at height if more than f members serve the same one. A QC

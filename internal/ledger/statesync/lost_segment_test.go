@@ -87,6 +87,19 @@ func TestBackfillTrustsNoRetiredKeysBelowALostSegment(t *testing.T) {
 	}
 }
 
+// Only f peers serve the older segments, but a membership change descends from the first two.
+func TestBackfillContinuesBelowAMembershipChangeBeforeALostSegment(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(90).RotateKeys(4)
+	expected := require.Value(h.Source.Store.FindSegment(t.Context(), h.Chain.Tip.Height))
+	h.Grow(400).RotateKeys(4).Grow(10)
+	require.Equal(t, "the segment of the first change", expected, h.Source.Store.ListSealed()[2].Start.BlockCount)
+	local, _ := backfillPastLostSegment(t, h, lostSecondFrame, 1, 3)
+	if gaps := local.Store.Gaps(); len(gaps) != 1 || gaps[0].FirstHeight != expected {
+		t.Errorf("the gaps are %v, expected one from height %d", gaps, expected)
+	}
+}
+
 func TestShortCatchUpSkipsASegmentThatNoPeerServes(t *testing.T) {
 	t.Parallel()
 	h := ledgertest.NewHistory(t, 4).Grow(500)

@@ -32,12 +32,36 @@ func listRetiringMembers(council *certificate.Council, verifiedSequence, height 
 	return retiring
 }
 
+// ListDisplacedMembers returns the members since the membership verifiedSequence whose address is in the latest one with another
+// transport key. Each is either a machine that has lost its address, or the earlier key of one that has rotated it.
+func ListDisplacedMembers(council *certificate.Council, verifiedSequence uint64) (displaced []certificate.Member) {
+	memberships, isTaken, isListed := council.ListMemberships(), map[string]bool{}, map[certificate.PublicKey]bool{}
+	for _, member := range council.Membership().Members() {
+		isTaken[member.PeerAddress], isListed[member.TransportKey] = true, true
+	}
+	for _, membership := range slices.Backward(memberships[min(verifiedSequence, uint64(len(memberships))):]) {
+		for _, member := range membership.Members() {
+			if isTaken[member.PeerAddress] && !isListed[member.TransportKey] {
+				isListed[member.TransportKey] = true
+				displaced = append(displaced, member)
+			}
+		}
+	}
+	return displaced
+}
+
 // selectRemovedSources makes the retiring members that may hold height sources, and no other removed ones.
 func (s *peerSet) selectRemovedSources(height uint64) {
 	if s.config.OpenRemovedMemberStream == nil {
 		return
 	}
-	removed := listRetiringMembers(s.config.Ledger.Council(), s.config.Ledger.Machine.Directory().GetVerifiedSequence(), height)
+	council, verifiedSequence := s.config.Ledger.Council(), s.config.Ledger.Machine.Directory().GetVerifiedSequence()
+	removed := listRetiringMembers(council, verifiedSequence, height)
+	for _, member := range ListDisplacedMembers(council, verifiedSequence) {
+		if s.config.HasOffered != nil && s.config.HasOffered(member.TransportKey) {
+			removed = append(removed, member)
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, member := range removed {
