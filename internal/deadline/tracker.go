@@ -82,7 +82,7 @@ type timedInput struct {
 	input     *state.Input
 	timer     timer
 	checkedAt time.Duration
-	// wasCostly reports that some check has found the input costly.
+	// wasCostly reports that some check has found the input costly. A cost can change with the state, and a costly turn takes any.
 	wasCostly, hasMissedDeadline bool
 }
 
@@ -173,11 +173,11 @@ func (t *Tracker) FinishCheck(now time.Duration, check *Check) {
 		t.timed = nil
 		return
 	}
-	isCostly := state.IsCostlyOverdue(check.cost)
 	timed.input, timed.checkedAt = check.input, now
-	timed.wasCostly = timed.wasCostly || isCostly
+	timed.wasCostly = timed.wasCostly || state.IsCostlyOverdue(check.cost)
 	timed.hasMissedDeadline = check.isFinal && timed.timer.isExpired()
-	t.host.SendToLeader(&wire.OverdueForward{Input: check.encoded, IsCostly: isCostly})
+	// The offer may also have a proof that the cost does not cover.
+	t.host.SendToLeader(&wire.OverdueForward{Input: check.input.Bytes(), IsCostly: timed.wasCostly})
 }
 
 func (t *Tracker) chargeOrigin(now time.Duration, check *Check) {

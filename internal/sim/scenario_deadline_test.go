@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -296,6 +297,18 @@ var hostileInputs = map[string]func(s scenario) func() []byte{
 		approval := alterProof(s.requireApproval(s.nodes[1], 2), breakQC)
 		return func() []byte {
 			return s.signRequest(must(certificate.NewUseRequest(certificate.RequestRevoke, approval, "")), s.clients.engineers[0]).Encode()
+		}
+	},
+	// The use is cheap, but is larger than any cheap input with the proof, which a block leaves out.
+	"unneeded proof": func(s scenario) func() []byte {
+		request := s.createAction(s.clients.engineers[0])
+		request.Context = must(certificate.NewContext(map[string]any{"percent": int64(1), "padding": strings.Repeat("x", 9<<10)}))
+		request = s.signRequest(request, s.clients.engineers[0])
+		s.require(s.requireOrdered(makeInput(request), s.nodes[1], time.Second).IsApproval(), "an approval")
+		proof := s.proveRequest(s.nodes[1], request)
+		return func() []byte {
+			use := s.signRequest(must(certificate.NewCitingUseRequest(certificate.RequestRevoke, proof, "")), s.clients.engineers[0])
+			return must(makeInput(use).WithProof(proof.Encode())).Bytes()
 		}
 	},
 	"rejoin": func(s scenario) func() []byte {
