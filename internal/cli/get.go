@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/spf13/cobra"
 )
 
@@ -81,6 +82,6 @@ func printFleetResources(command *cobra.Command, report *decisionReport, flagNam
 		fmt.Fprintf(command.ErrOrStderr(), "The approval lasts until %s, so this list can still shrink.\n", formatTime(report.ExpiresAt))
 	}
 	return printResult(command, report, func(output io.Writer) {
-		fmt.Fprint(output, formatResourceList(resources)) // the council approves only names without control or invisible characters
+		fmt.Fprint(output, describe.FormatResourceList(resources)) // the council approves only names without control or invisible characters
 	})
 }

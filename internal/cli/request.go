@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
@@ -43,7 +44,7 @@ func (f *actionFlags) buildRequest(command *cobra.Command, labels labelFlags) (r
 		return request, err
 	}
 	if command.Flags().Changed("resources-file") {
-		request.Resources, err = parseTextFile(f.resourcesPath, parseResourceList)
+		request.Resources, err = parseTextFile(f.resourcesPath, describe.ParseResourceList)
 		if err != nil {
 			return request, err
 		}

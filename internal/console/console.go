@@ -50,6 +50,8 @@ type Console struct {
 	monitor *monitor
 	// commandFlags give the commands that the page offers this console's council and key.
 	commandFlags []string
+	// findResponses is nil except in a portal.
+	findResponses func(context.Context, *client.History) responsesView
 	// The caches are by log index.
 	finalViews *lru.Cache[uint64, entryView]
 	diffs      *lru.Cache[uint64, cachedDiff]

@@ -14,6 +14,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
+// statusCancelled replaces the outcome of a cancelled request, which the log records as denied.
+const statusCancelled = "cancelled"
+
 // entryView is a verified entry as the page shows it. Every value is text,
 // because JavaScript would round a 64-bit integer. Outcome and Reason are the
 // request's current ones, once its history is known.
@@ -103,11 +106,32 @@ func hasHistory(entry *certificate.Entry) bool {
 	return entry.IsApproval() || entry.Decision.Outcome == certificate.OutcomePending
 }
 
+// newPageText is describe.NewText with the line breaks of the justification, which the page can show. It omits empty lines.
+func newPageText(result *client.Result, cited *certificate.Request) describe.Text {
+	text := describe.NewText(result.Certificate.Index, result.Entry, cited)
+	if text.Justification != "" && strings.Contains(result.Entry.Request.Justification, "\n") {
+		lines := trimLines(result.Entry.Request.Justification)
+		for i, line := range lines {
+			lines[i] = codec.EscapeText(line)
+		}
+		text.Justification = strings.Join(lines, "\n")
+	}
+	return text
+}
+
+// nameCancellation returns status, or statusCancelled if the requester has cancelled the request of entry.
+func nameCancellation(status string, entry *certificate.Entry) string {
+	if entry.Decision.Reason == certificate.ReasonCancelled {
+		return statusCancelled
+	}
+	return status
+}
+
 // newEntryView describes result alone.
 func newEntryView(result *client.Result) entryView {
 	entry := result.Entry
-	view := entryView{Text: describe.NewText(result.Certificate.Index, entry, nil), IsHistoryUnknown: hasHistory(entry)}
-	view.Status, view.Explanation = view.Outcome, view.Reason
+	view := entryView{Text: newPageText(result, nil), IsHistoryUnknown: hasHistory(entry)}
+	view.Status, view.Explanation = nameCancellation(view.Outcome, entry), view.Reason
 	if entry.Request != nil && entry.Request.Kind == certificate.RequestGovernance {
 		view.Parameters = changeset.Summarize(entry.Request)
 	}
@@ -128,7 +152,7 @@ func (c *Console) newLinkedView(ctx context.Context, result *client.Result) entr
 	}
 	cited, err := c.fetchCited(ctx, result.Entry.Request)
 	if err == nil {
-		view.Text, view.cited = describe.NewText(result.Certificate.Index, result.Entry, cited.Entry.Request), cited
+		view.Text, view.cited = newPageText(result, cited.Entry.Request), cited
 	} else if errors.Is(err, client.ErrUnknownOutcome) {
 		view.citedErr = err
 	}
@@ -164,7 +188,7 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	current := describe.NewText(history.Current.Certificate.Index, history.Current.Entry, nil)
 	status, sentence := history.DescribeStatus()
 	view.Outcome, view.Reason, view.IsHistoryUnknown = current.Outcome, current.Reason, false
-	view.Status, view.Explanation = status, codec.EscapeText(sentence)
+	view.Status, view.Explanation = nameCancellation(status, history.Current.Entry), codec.EscapeText(sentence)
 	view.Requirements, view.Reviewers, view.Remaining = current.Requirements, current.Reviewers, history.FormatRemaining()
 	view.Effects, view.ExpiresAt, view.Policies = current.Effects, current.ExpiresAt, codec.EscapeText(strings.Join(history.ListPolicyIDs(), ", "))
 	view.Attempts = current.Attempts

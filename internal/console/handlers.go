@@ -57,6 +57,9 @@ func explainError(err error) string {
 	switch {
 	case explainReaderError(err) != "":
 		return explainReaderError(err)
+	case errors.Is(err, errSignInUnconfirmed):
+		return "The portal reaches too few members to sign you in. If the council has lost its quorum, nothing can be requested, reviewed or redeemed " +
+			"until it is back, and only a device that verifies offline accepts an earlier approval. If another site's portal or the command line works, the fault is this portal's."
 	case errors.Is(err, client.ErrUnknownOutcome):
 		return "Too few members answered in time. The council may have lost its quorum, or this machine its network."
 	case errors.Is(err, client.ErrNotFound):

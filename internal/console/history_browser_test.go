@@ -69,9 +69,10 @@ func TestRequestHistoryInChromium(t *testing.T) {
 		b.waitForText("#details", "redeemed: the request was approved, and the approval has been used", "device-0 redeemed")
 		b.checkLayout("redeemed")
 
-		// The signers are those of the file.
-		downloaded := require.Value(certificate.ParseCertificate(b.downloadFile("#details a", "entry-"+formatIndex(pending)[1:]+".cert")))
-		b.waitForText("#details-certificate", "the outcome pending", fmt.Sprintf("height %d,", downloaded.Header.Height),
+		// The file is the approval's, although the pending entry was opened, and the signers are those of the file.
+		downloaded := require.Value(certificate.ParseCertificate(b.downloadFile("#details a", "entry-"+formatIndex(approval)[1:]+".cert")))
+		require.Equal(t, "the index of the downloaded certificate", downloaded.Index, approval.Certificate.Index)
+		b.waitForText("#details-certificate", "the outcome approved", fmt.Sprintf("height %d,", downloaded.Header.Height),
 			strings.NewReplacer("[", "members: ", " ", ", ", "]", "\n").Replace(fmt.Sprintf("%d", downloaded.QC.Signers)))
 
 		// The pending entry is no longer shown as pending.

@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 const (
@@ -64,6 +65,8 @@ type monitor struct {
 	client *client.Client
 	// findSigner returns the key with which to poll, or nil to skip a poll.
 	findSigner func() client.Signer
+	// dropSigner, unless nil, gets a signer whose key is inactive. Its poll is then discarded, since it says nothing to other readers.
+	dropSigner func(client.Signer)
 
 	mutex   sync.Mutex
 	latest  observation
@@ -75,15 +78,22 @@ func (m *monitor) run(ctx context.Context) {
 	defer ticker.Stop()
 	var current observation
 	for pollCount := 0; ctx.Err() == nil; pollCount++ {
-		signer, previous := m.findSigner(), current.header
+		signer, previous := m.findSigner(), current
 		if signer != nil {
 			m.poll(ctx, signer, &current, pollCount%evidencePeriod == 0 || !current.hasEvidence)
 		}
+		isDropped := signer != nil && m.dropSigner != nil && isKeyInactive(current.statuses, m.client.Council().Membership().FaultLimit())
+		if isDropped {
+			m.dropSigner(signer)
+		}
 		m.mutex.Lock()
-		if signer == nil { // the page waits for a new sample, and shows no old one as current
+		switch {
+		case signer == nil: // the page waits for a new sample, and shows no old one as current
 			current, m.samples = observation{}, nil
-		} else {
-			m.samples = append(m.samples[max(0, len(m.samples)+1-sampleCount):], newSample(previous, current))
+		case isDropped:
+			current = previous
+		default:
+			m.samples = append(m.samples[max(0, len(m.samples)+1-sampleCount):], newSample(previous.header, current))
 		}
 		m.latest = current
 		m.mutex.Unlock()
@@ -92,6 +102,11 @@ func (m *monitor) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// isKeyInactive reports whether more than faultLimit members have refused the poll's key as suspended, revoked or expired.
+func isKeyInactive(statuses []client.MemberStatus, faultLimit int) bool {
+	return findReaderError(statuses, faultLimit) == readerRefusals[bulwarkv1.Reason_REASON_REVOKED]
 }
 
 // poll updates current. A read that fails shows on the page as missing data.

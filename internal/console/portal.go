@@ -49,7 +49,7 @@ type Portal struct {
 func NewPortal(origin string, newClient func() *client.Client, logger *slog.Logger) *Portal {
 	p := &Portal{origin: origin, client: newClient(), signInClient: newClient(), logger: logger, signInLimiter: rate.NewLimiter(signInRate, signInBurst)}
 	p.signIns, _ = lru.New[certificate.Hash, *auth.UnsignedSession](maxSignInCount) // the size is positive
-	p.monitor = &monitor{client: p.client, findSigner: p.sessions.findViewer}
+	p.monitor = &monitor{client: p.client, findSigner: p.sessions.findViewer, dropSigner: p.sessions.dropViewer}
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /{file}", newFileServer())

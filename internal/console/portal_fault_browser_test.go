@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/webauthn"
 	"github.com/chromedp/chromedp"
@@ -48,6 +49,8 @@ func startBalancedPortal(t *testing.T, principal string) *balancedPortal {
 	p.runActions(chromedp.Navigate(p.origin))
 	p.fillField("#enroll input", principal)
 	p.clickElement("#enroll button")
+	p.waitForText("#enrollment-fingerprint", "SHA256:")
+	p.runActions(chromedp.Reload()) // the enrollment must outlast that
 	p.waitForText("#enrollment-fingerprint", "SHA256:")
 	enrolled := require.Value(enrollment.Parse(p.evaluate("document.getElementById('enrollment-file').textContent")))
 	p.council.Govern(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: passkeyPolicy},
@@ -102,7 +105,7 @@ func TestFormWithAnUnknownOutcomeIsApprovedOnceInChromium(t *testing.T) {
 		p.sendRequest("floodgate.open", "floodgate/north/0042", "percent=20")
 		p.waitForText("#request-status", "The outcome is unknown", http.StatusText(fault.status))
 	}
-	require.Equal(t, "the number of approvals after a lost answer", p.countEntries("floodgate/north/0042"), 1)
+	require.WaitUntil(t, time.Minute, "the first submission is approved", func() bool { return p.countEntries("floodgate/north/0042") == 1 })
 
 	p.restartPortal()
 	p.signIn()

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -39,7 +39,7 @@ type actionForm struct {
 	// ID is zero unless the form repeats a request whose outcome is unknown.
 	ID     certificate.RequestID `json:"id,omitzero"`
 	Action string                `json:"action"`
-	// Resources has one name a line.
+	// Resources has one name a line, as a file of --resources-file does.
 	Resources string `json:"resources"`
 	// Parameters has one NAME=VALUE a line, or is a JSON object.
 	Parameters    string `json:"parameters"`
@@ -56,12 +56,16 @@ func (f *actionForm) buildRequest() (request certificate.Request, err error) {
 	if err != nil {
 		return request, err
 	}
-	if resources := trimLines(f.Resources); len(resources) > 1 {
-		request.Resources, err = certificate.NewResourceSet(resources)
-	} else {
-		request.Resource = strings.Join(resources, "")
+	switch lines := trimLines(f.Resources); {
+	case len(lines) == 1:
+		request.Resource, err = describe.ParseResourceLine(lines[0], false)
+	case len(lines) > 1:
+		request.Resources, err = describe.ParseResourceList(f.Resources)
 	}
-	return request, err
+	if err != nil {
+		return request, fmt.Errorf("resources: %w", err)
+	}
+	return request, nil
 }
 
 // parseParameters types the values as the flags --context and --context-json do.
@@ -128,12 +132,12 @@ func (s *portalSession) draftResponse(httpRequest *http.Request) (any, error) {
 		return s.addDraft(ctx, request)
 	}
 	// Nobody is asked to sign a review that would not count.
-	explanation, err := s.client.DryRun(ctx, s.signer, request)
+	cause, err := s.findDenialCause(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if explanation.Decision.Outcome == certificate.OutcomeDenied {
-		return nil, fmt.Errorf("it would not count: %s", cmp.Or(strings.Join(explanation.Diagnostics, "; "), explanation.Decision.Reason.Description()))
+	if cause != "" {
+		return nil, fmt.Errorf("it would not count: %s", cause)
 	}
 	return s.addDraft(ctx, request)
 }

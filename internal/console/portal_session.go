@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -42,9 +43,15 @@ type portalSession struct {
 	routes       http.Handler
 	// drafts holds, by challenge, the requests that wait for the passkey.
 	drafts *lru.Cache[certificate.Hash, draft]
+	// viewedAt is the time of the last call for the overview. The mutex of the sessionStore guards it.
+	viewedAt time.Time
+	// responses is for the request that was shown last.
+	responses atomic.Pointer[cachedResponses]
 
 	mutex        sync.Mutex
 	keyCheckedAt time.Time
+	// isKeyRefused is set from a refused poll until checkKey has asked the council.
+	isKeyRefused atomic.Bool
 }
 
 func (p *Portal) newSession(principal string, grant *auth.Session, credentialID []byte) *portalSession {
@@ -53,6 +60,7 @@ func (p *Portal) newSession(principal string, grant *auth.Session, credentialID 
 		key:     grant.Key, grant: grant, credentialID: credentialID, expiresAt: grant.GetEnd().Time(), keyCheckedAt: time.Now(),
 	}
 	s.drafts, _ = lru.New[certificate.Hash, draft](maxDraftCount) // the size is positive
+	s.findResponses = s.listResponses
 	routes := s.newAPIRoutes()
 	routes.Handle("GET /api/identity", serveJSON(newReadContext, s.getIdentity))
 	routes.Handle("POST /api/drafts/action", serveJSON(newReadContext, s.draftAction))
@@ -66,17 +74,18 @@ func (p *Portal) newSession(principal string, grant *auth.Session, credentialID 
 type identityView struct {
 	Principal    string `json:"principal"`
 	CredentialID []byte `json:"credential_id"`
+	Fingerprint  string `json:"fingerprint"`
 }
 
 func (s *portalSession) getIdentity(*http.Request) (any, error) {
-	return identityView{s.signer.Principal(), s.credentialID}, nil
+	return identityView{s.signer.Principal(), s.credentialID, s.key.Fingerprint()}, nil
 }
 
 // checkKey returns the council's refusal of the session's key, or nil. An outage is no refusal, since the page must show it.
 func (s *portalSession) checkKey(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Since(s.keyCheckedAt) < keyCheckInterval {
+	if time.Since(s.keyCheckedAt) < keyCheckInterval && !s.isKeyRefused.Load() {
 		return nil
 	}
 	checkCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
@@ -85,6 +94,7 @@ func (s *portalSession) checkKey(ctx context.Context) error {
 		return err
 	}
 	s.keyCheckedAt = time.Now()
+	s.isKeyRefused.Store(false)
 	return nil
 }
 
@@ -123,9 +133,6 @@ func readSessionToken(request *http.Request) string {
 type sessionStore struct {
 	mutex    sync.Mutex
 	sessions map[certificate.Hash]*portalSession
-	// viewer is the session that last asked for the overview, at viewedAt.
-	viewer   *portalSession
-	viewedAt time.Time
 }
 
 func hashToken(token string) certificate.Hash { return sha256.Sum256([]byte(token)) }
@@ -171,16 +178,24 @@ func (s *sessionStore) findSession(token string) *portalSession {
 func (s *sessionStore) removeSession(token string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.viewer == s.sessions[hashToken(token)] {
-		s.viewer = nil
-	}
 	delete(s.sessions, hashToken(token))
 }
 
 func (s *sessionStore) recordViewer(session *portalSession) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.viewer, s.viewedAt = session, time.Now()
+	session.viewedAt = time.Now()
+}
+
+// dropViewer stops the polls with signer, whose key the members have refused, and makes the next call of its session check that key.
+func (s *sessionStore) dropViewer(signer client.Signer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.sessions {
+		if session.signer == signer {
+			session.isKeyRefused.Store(true)
+		}
+	}
 }
 
 // findViewer returns the signer with which to poll the members for all sessions, or nil if nobody is looking.
@@ -188,8 +203,14 @@ func (s *sessionStore) recordViewer(session *portalSession) {
 func (s *sessionStore) findViewer() client.Signer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.viewer == nil || time.Since(s.viewedAt) > viewerTimeout {
+	var viewer *portalSession
+	for _, session := range s.sessions {
+		if time.Since(session.viewedAt) <= viewerTimeout && !session.isKeyRefused.Load() && (viewer == nil || session.viewedAt.After(viewer.viewedAt)) {
+			viewer = session
+		}
+	}
+	if viewer == nil {
 		return nil
 	}
-	return s.viewer.signer
+	return viewer.signer
 }

@@ -28,9 +28,18 @@ const (
 )
 
 var (
-	errUnknownChallenge = errors.New("the portal no longer has this challenge; try again")
-	errUnknownPasskey   = errors.New("this passkey is not registered; it works once the help desk has confirmed your enrollment")
+	errUnknownChallenge  = errors.New("the portal no longer has this challenge; try again")
+	errUnknownPasskey    = errors.New("this passkey is not registered; it works once the help desk has confirmed your enrollment")
+	errSignInUnconfirmed = fmt.Errorf("sign in: %w", client.ErrUnknownOutcome)
 )
+
+// convertSignInError returns errSignInUnconfirmed if the council has not answered, and otherwise err.
+func convertSignInError(err error) error {
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return errSignInUnconfirmed
+	}
+	return err
+}
 
 // challengeView is what a passkey is asked to sign.
 type challengeView struct {
@@ -100,7 +109,7 @@ func (p *Portal) createEnrollment(request *http.Request) (any, error) {
 // startSignIn returns the challenge of a new read grant.
 func (p *Portal) startSignIn(request *http.Request) (any, error) {
 	if err := p.client.CheckClock(request.Context()); err != nil {
-		return nil, err
+		return nil, convertSignInError(err)
 	}
 	p.synchronizeClocks(request.Context())
 	// The grant must also cover a clock that is corrected backwards.
@@ -167,7 +176,7 @@ func (p *Portal) findRegisteredGrant(ctx context.Context, grants []*auth.Session
 			return p.newSession(principal, grant, credentialID), nil
 		}
 		if refusal, ok := errors.AsType[*client.RefusalError](err); !ok || refusal.Reason != bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL {
-			return nil, err
+			return nil, convertSignInError(err)
 		}
 	}
 	return nil, errUnknownPasskey

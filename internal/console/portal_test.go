@@ -216,7 +216,9 @@ func TestPortalNamesTheCauseOfABadForm(t *testing.T) {
 			"NAME=VALUE":            {Action: "a", Resources: "r", Parameters: "=1"},
 			`resource ""`:           {Action: "a", Resources: " \n"},
 			"needs a justification": {Action: "a", Resources: "r", IsBreakGlass: true},
-			"too large":             {Action: "a", Resources: strings.Repeat("r", maxBodySize)},
+			"has a comma":           {Action: "a", Resources: "valve/1, valve/2"},
+			"line 2: \"valve/*\" has a space, comment, wildcard": {Action: "a", Resources: "pump/1\nvalve/*"},
+			"too large": {Action: "a", Resources: strings.Repeat("r", maxBodySize)},
 		} {
 			first.call("/api/drafts/action", form, http.StatusBadRequest, expected)
 		}
@@ -240,7 +242,7 @@ func TestTypeDeclarationsMatchTheViews(t *testing.T) {
 	views := map[string]any{
 		"EntryText": entryView{}.Text, "EntryView": entryView{}, "StepView": stepView{}, "FleetView": client.FleetUse{}, "FailureView": describe.Failure{}, "CertificateView": certificateView{},
 		"DetailsView": detailsView{}, "SearchView": searchView{}, "Sample": sample{}, "MemberView": memberView{}, "SiteView": siteView{}, "Overview": overview{},
-		"IdentityView": identityView{}, "EnrollmentView": enrollmentView{}, "ChallengeView": challengeView{}, "DraftView": draftView{}, "AssertionBody": assertionBody{}, "SubmissionView": submissionView{},
+		"IdentityView": identityView{}, "EnrollmentView": enrollmentView{}, "ChallengeView": challengeView{}, "DraftView": draftView{}, "ResponsesView": responsesView{}, "AssertionBody": assertionBody{}, "SubmissionView": submissionView{},
 	}
 	declarations := regexp.MustCompile(`interface (\w+)[^{]*\{([^}]*)\}`).FindAllStringSubmatch(string(require.Value(os.ReadFile("views.d.ts"))), -1)
 	require.Equal(t, "the number of interfaces", len(declarations), len(views))
@@ -256,4 +258,30 @@ func TestTypeDeclarationsMatchTheViews(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSuspensionOfTheLastViewerDoesNotShowToOthers(t *testing.T) {
+	runWithPortal(t, func(_ *testing.T, council *apitest.Council, first, second *visitor) {
+		first.signIn()
+		second.signIn()
+		second.call("/api/overview", nil, http.StatusOK, "")
+		time.Sleep(2*pollInterval + pollInterval/2)
+		council.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: "eng-0000", Keys: []certificate.PrincipalKey{first.passkey.Key}})
+		first.call("/api/overview", nil, http.StatusOK, "")
+		for range 3 {
+			time.Sleep(pollInterval)
+			second.call("/api/overview", nil, http.StatusOK, `"reader_error":"","member_count":4,"quorum_size":3,"healthy_count":4`)
+		}
+		first.call("/api/overview", nil, http.StatusUnauthorized, "suspended or revoked")
+	})
+}
+
+func TestSignInWithoutMembersSaysWhatRemainsPossible(t *testing.T) {
+	runWithPortal(t, func(_ *testing.T, council *apitest.Council, first, _ *visitor) {
+		signed := first.signChallenge()
+		for _, member := range council.Members[1:] {
+			member.Stop()
+		}
+		first.call("/api/sign-in", signed, http.StatusGatewayTimeout, "too few members to sign you in")
+	})
 }

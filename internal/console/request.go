@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -41,8 +42,10 @@ type detailsView struct {
 	Fleet   *client.FleetUse `json:"fleet"`
 	Diff    string           `json:"diff"`
 	// Errors explain the parts that are missing.
-	Errors      []string        `json:"errors"`
+	Errors []string `json:"errors"`
+	// Certificate is that of the decision once a pending entry has one, since a device needs that file.
 	Certificate certificateView `json:"certificate"`
+	Responses   responsesView   `json:"responses"`
 }
 
 // stepView is an entry in a history.
@@ -67,14 +70,15 @@ func (c *Console) newStepViews(ctx context.Context, history *client.History, sho
 		if cause := history.ExplainUncountedReview(result); cause != nil {
 			step += "; not counted: " + codec.EscapeText(cause.DescribeUncountedReview())
 		}
-		steps = append(steps, stepView{describe.NewText(result.Certificate.Index, result.Entry, nil), step, err == nil && histories[i] == nil})
+		steps = append(steps, stepView{newPageText(result, nil), step, err == nil && histories[i] == nil})
 	}
 	return steps
 }
 
 // certificateView holds the file with its fields: a second proof of the entry could have other signers.
 type certificateView struct {
-	// Outcome is the one that the file proves, which a later entry may have replaced.
+	// Index and Outcome are those of the entry that the file proves.
+	Index   string             `json:"index"`
 	Outcome string             `json:"outcome"`
 	Signers []int              `json:"signers"`
 	Height  uint64             `json:"height"`
@@ -84,8 +88,10 @@ type certificateView struct {
 	File    []byte             `json:"file"`
 }
 
-func newCertificateView(proved *certificate.Certificate) certificateView {
+func newCertificateView(result *client.Result) certificateView {
+	proved := result.Certificate
 	view := certificateView{Height: proved.Header.Height, LogSize: proved.Header.LogSize, Root: proved.Header.Root, Proof: proved.Proof, File: proved.Encode()}
+	view.Index, view.Outcome = strconv.FormatUint(proved.Index, 10), newEntryView(result).Outcome
 	for _, id := range proved.QC.Signers {
 		view.Signers = append(view.Signers, int(id))
 	}
@@ -102,8 +108,7 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := &detailsView{entryView: newEntryView(result), Certificate: newCertificateView(result.Certificate)}
-	view.Certificate.Outcome = view.Outcome
+	view := &detailsView{entryView: newEntryView(result), Certificate: newCertificateView(result)}
 	if result.Entry.Request == nil {
 		return view, nil
 	}
@@ -119,6 +124,12 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 			view.entryView = c.newCurrentView(result, history)
 			if view.FleetUse != "" {
 				view.Fleet = history.Fleet
+			}
+			if view.decision != nil {
+				view.Certificate = newCertificateView(view.decision)
+			}
+			if c.findResponses != nil {
+				view.Responses = c.findResponses(historyCtx, history)
 			}
 		} else if view.Resources != "" { // the entry cites a whole fleet, and may have affected only a part
 			view.Fleet = history.Fleet

@@ -60,7 +60,15 @@ interface FailureView {
   attempts_left: number;
 }
 
+interface ResponsesView {
+  may_approve: boolean;
+  may_deny: boolean;
+  may_cancel: boolean;
+  note: string;
+}
+
 interface CertificateView {
+  index: string;
   outcome: string;
   signers: number[];
   height: number;
@@ -76,6 +84,7 @@ interface DetailsView extends EntryView {
   diff: string;
   errors: string[] | null;
   certificate: CertificateView;
+  responses: ResponsesView;
 }
 
 interface SearchView {
@@ -131,6 +140,7 @@ interface Overview {
 interface IdentityView {
   principal: string;
   credential_id: string;
+  fingerprint: string;
 }
 
 interface EnrollmentView {

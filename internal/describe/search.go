@@ -1,6 +1,7 @@
 package describe
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -24,7 +25,7 @@ const (
 var jsonEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // MatchesAll reports whether each of terms, which FoldTerms has returned, occurs in a field or in extraText.
-// A number matches only whole, and so does each segment of a term with a slash.
+// A number matches only whole, and so does each segment of a term with a slash. A lease or a freeze also matches the resources below its own.
 func (t *Text) MatchesAll(terms []string, extraText string) bool {
 	text := foldCase(strings.Join([]string{
 		t.Index, t.Time, t.Principal, t.ID, t.Kind, t.Action, t.Resource, t.Target, t.Resources, t.Parameters, t.Justification, t.Flags,
@@ -34,8 +35,21 @@ func (t *Text) MatchesAll(terms []string, extraText string) bool {
 	return !slices.ContainsFunc(terms, func(term string) bool {
 		isInID := len(term) >= minIDTermSize && (strings.Contains(t.ID, term) || strings.Contains(targetID, term))
 		isEscaped := strings.ContainsAny(term, `"\`) && containsTerm(text, jsonEscaper.Replace(term))
-		return !isInID && !isEscaped && !containsTerm(text, term)
+		return !isInID && !isEscaped && !containsTerm(text, term) && !t.coversResource(term)
 	})
+}
+
+// coversResource reports whether the entry's lease or freeze is on an ancestor of the resource term.
+func (t *Text) coversResource(term string) bool {
+	if !t.hasOperation || !strings.Contains(term, "/") {
+		return false
+	}
+	for name := range strings.SplitSeq(foldCase(cmp.Or(t.Resources, t.Resource)), "\n") {
+		if strings.HasPrefix(term, name+"/") {
+			return true
+		}
+	}
+	return false
 }
 
 // containsTerm reports whether term occurs in text with a boundary at both of its ends.

@@ -43,6 +43,9 @@ type Text struct {
 	Attempts string `json:"attempts,omitzero"`
 	// SignedWith is empty unless a FIDO key or a passkey has signed.
 	SignedWith string `json:"signed_with,omitzero"`
+
+	// hasOperation means that the entry starts or ends a lease or a freeze, which covers the descendants of its resources.
+	hasOperation bool
 }
 
 // NewText returns the text of the entry at index. Times are in UTC. cited is
@@ -69,6 +72,7 @@ func NewText(index uint64, entry *certificate.Entry, cited *certificate.Request)
 	for _, effect := range decision.Effects {
 		effects = append(effects, effect.String())
 	}
+	text.hasOperation = NewOperation(entry) != nil
 	text.Effects = codec.EscapeText(strings.Join(effects, ", "))
 	if decision.Attempts > 0 && entry.IsApproval() {
 		text.Attempts = strconv.Itoa(int(decision.Attempts))

@@ -1,6 +1,7 @@
 import { fetchJSON, repeatWhileVisible, returnError } from "./api.js";
 import { createElement, createField, createProse, createSpan, findDialog, findElement, formatNumber, renderIfChanged, setFocusKey, setText } from "./dom.js";
 import { createCommand, createEntryButton, createStatus } from "./entries.js";
+import { formatFleet, listGroups } from "./fleet.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
 import { isPortal } from "./mode.js";
 import { offerResponses } from "./signing.js";
@@ -59,13 +60,15 @@ const formatFailure = (failure) => `${failure.resource} (exit code ${failure.exi
  * @param {boolean} hasButtons
  */
 function createFields(entry, hasButtons) {
+  const groups = listGroups(entry);
   return createTerms({
     "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${entry.explanation}`),
     "Time (UTC)": entry.time,
     "Principal": entry.principal,
     "Request ID": entry.id,
     "Action": createField(entry.action),
-    "Resource": createField(entry.resource),
+    "Resource": createField(groups.length > 1 ? formatFleet(entry, groups) : entry.resource),
+    "Groups": groups.length > 1 && createResourceList(groups, "groups"),
     "Resources": entry.resources && !entry.fleet && createResourceList(entry.resources.split("\n"), "resources"),
     "Result": entry.result,
     "Failed": entry.fleet && createResourceList((entry.fleet.failures ?? []).map(formatFailure), "failed"),
@@ -94,16 +97,13 @@ function createFields(entry, hasButtons) {
   });
 }
 
-/**
- * @param {string} index
- * @param {CertificateView} certificate
- */
-function createCertificateFields(index, certificate) {
+/** @param {CertificateView} certificate */
+function createCertificateFields(certificate) {
   /** @param {string[]} hashes */
   const createHashes = (hashes) => createElement("div", {}, ...hashes.map((hash) => createElement("code", {}, hash)));
   const href = `data:application/octet-stream;base64,${certificate.file}`;
   return createTerms({
-    "Certificate": createElement("span", {}, `Verified ${isPortal ? "by the portal" : "on this machine"}${certificate.outcome && `; it proves the outcome ${certificate.outcome}`}. `, createElement("a", { href, download: `entry-${index}.cert` }, "Download")),
+    "Certificate": createElement("span", {}, `Verified ${isPortal ? "by the portal" : "on this machine"}${certificate.outcome && `; it proves the outcome ${certificate.outcome}`}. `, createElement("a", { href, download: `entry-${certificate.index}.cert` }, "Download")),
     "Signers": `${certificate.signers.length} members: ${certificate.signers.join(", ")}`,
     "Signed header": `height ${formatNumber(certificate.height)}, log size ${formatNumber(certificate.log_size)}`,
     "Log root": createHashes([certificate.root]),
@@ -125,7 +125,7 @@ export async function updateDetails() {
   const hasButtons = offerResponses(entry);
   renderIfChanged(findElement("details-fields"), entry, () => createFields(entry, hasButtons));
   // Each response proves the entry under a newer header, and the first proof stays valid.
-  renderIfChanged(findElement("details-certificate"), current.index, () => createCertificateFields(current.index, certificate));
+  renderIfChanged(findElement("details-certificate"), certificate.index, () => createCertificateFields(certificate));
 }
 
 function followLocation() {

@@ -1,6 +1,9 @@
 import { createElement, createField, createSpan, renderIfChanged, setFocusKey } from "./dom.js";
+import { formatFleet, listGroups } from "./fleet.js";
 import { setParameters } from "./location.js";
 import { isPortal } from "./mode.js";
+
+const MAX_ROW_GROUP_COUNT = 4;
 
 /** @type {Record<string, (entry: EntryView) => Child>} */
 const CELLS = {
@@ -8,7 +11,7 @@ const CELLS = {
   "Time (UTC)": (entry) => entry.time,
   "Principal": (entry) => entry.principal,
   "Action": (entry) => createField(entry.action),
-  "Resource": (entry) => createField(entry.resource),
+  "Resource": createResourceSummary,
   "Parameters": (entry) => createField(entry.parameters),
   "Status": createStatus,
   "Still needs": (entry) => createElement("span", {}, entry.remaining, createFlags(entry), entry.blocked && createSpan("badge bad", entry.blocked),
@@ -17,6 +20,12 @@ const CELLS = {
   "Member": (entry) => entry.resource,
   "Proof of": (entry) => entry.parameters,
 };
+
+/** @param {EntryText} entry */
+function createResourceSummary(entry) {
+  const groups = listGroups(entry);
+  return createField(groups.length > 1 ? `${formatFleet(entry, groups)}: ${groups.slice(0, MAX_ROW_GROUP_COUNT).join(", ")}${groups.length > MAX_ROW_GROUP_COUNT ? ", …" : ""}` : entry.resource);
+}
 
 /** @param {EntryText} entry */
 const openEntry = (entry) => setParameters({ entry: entry.index.slice(1) });

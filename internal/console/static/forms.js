@@ -21,3 +21,19 @@ export function handleForm(id, handle) {
 
 /** @param {string} id */
 export const findForm = (id) => /** @type {HTMLFormElement} */ (findElement(id));
+
+/**
+ * Makes the field name of the form id invalid while its UTF-8 exceeds maxByteCount. The attribute maxlength counts characters.
+ * @param {string} id
+ * @param {string} name
+ * @param {number} maxByteCount
+ */
+export function limitByteCount(id, name, maxByteCount) {
+  const field = /** @type {HTMLTextAreaElement} */ (findForm(id).elements.namedItem(name));
+  field.addEventListener("input", () => {
+    const byteCount = new TextEncoder().encode(field.value.trim()).length;
+    const message = `This text has ${byteCount} bytes, and the limit is ${maxByteCount}. A letter outside ASCII takes two or more.`;
+    field.setCustomValidity(byteCount > maxByteCount ? message : "");
+  });
+  findForm(id).addEventListener("reset", () => field.setCustomValidity(""));
+}

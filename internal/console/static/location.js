@@ -19,9 +19,14 @@ export function buildURL(changes) {
   return url.href;
 }
 
-/** @param {Record<string, string>} changes */
+/**
+ * An open entry has at most one record in the browser's history, and none once it is closed, so that Back does not reopen it.
+ * @param {Record<string, string>} changes
+ */
 export function setParameters(changes) {
-  if (buildURL(changes) !== location.href) history.pushState(null, "", buildURL(changes));
+  const url = buildURL(changes);
+  if (getParameter("entry")) history.replaceState(null, "", url);
+  else if (url !== location.href) history.pushState(null, "", url);
   for (const listener of listeners) listener();
 }
 

@@ -64,6 +64,8 @@ export async function refreshResults() {
 }
 
 export function startSearch() {
+  // A link to a search starts with its results.
+  findElement("search").classList.toggle("is-linked", [...INPUT_NAMES, "before"].some(getParameter));
   findElement("search-form").addEventListener("submit", (event) => {
     event.preventDefault();
     search = {};

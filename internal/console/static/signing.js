@@ -2,7 +2,7 @@
 
 import { postJSON } from "./api.js";
 import { createElement, createField, findDialog, findElement, renderIfChanged, setText } from "./dom.js";
-import { findForm, handleForm } from "./forms.js";
+import { findForm, handleForm, limitByteCount } from "./forms.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
 import { signChallenge } from "./passkey.js";
 import { addUnanswered, findUnanswered, listUnanswered, removeUnanswered } from "./unanswered.js";
@@ -12,10 +12,12 @@ import { addUnanswered, findUnanswered, listUnanswered, removeUnanswered } from 
 /** @type {Record<string, string>} */
 const CONFIRMATIONS = { approve: "Your approval is logged.", deny: "Your denial is logged.", cancel: "Your request is cancelled." };
 
+const MAX_JUSTIFICATION_BYTES = 1024;
+
 const FORM_IDS = { action: "request", response: "response" };
 
 /** @type {IdentityView} */
-let identity = { principal: "", credential_id: "" };
+let identity = { principal: "", credential_id: "", fingerprint: "" };
 
 // The ID of the submission for which each form waits.
 const awaitedIDs = { action: "", response: "" };
@@ -24,6 +26,12 @@ const listUnknownOutcomes = () => listUnanswered(identity.principal).filter((sub
 
 /** @param {string} index */
 const findUnknownResponse = (index) => listUnknownOutcomes().findLast((submission) => submission.content.index === index);
+
+function openRequestDialog() {
+  if (findForm("request").ariaBusy !== "true") setText("request-status", "");
+  setText("late-status", "");
+  findDialog("request-dialog").showModal();
+}
 
 /**
  * Opens the form in which submission can be sent again.
@@ -39,8 +47,8 @@ function showSubmission({ kind, content }) {
     if (typeof value === "boolean") field.checked = value;
     else field.value = value;
   }
+  openRequestDialog();
   setText("request-status", "Send it again unchanged to learn its outcome. That cannot make it count twice.", "muted");
-  findDialog("request-dialog").showModal();
 }
 
 /** @param {Submission} submission */
@@ -97,7 +105,20 @@ async function submitAction(fields) {
   setText("request-status", "");
   findForm("request").reset();
   findDialog("request-dialog").close();
-  setParameters({ entry: submission.index });
+  // The reader may have opened another request in the meantime.
+  if (getParameter("entry")) setText("late-status", `Your request is ${submission.outcome}, in entry #${submission.index}.`, "muted");
+  else setParameters({ entry: submission.index });
+}
+
+/**
+ * Shows on the page the error of a form whose dialog was closed before it, and throws it.
+ * @param {boolean} isFormVisible
+ * @param {Error} error
+ * @returns {never}
+ */
+function reportLateError(isFormVisible, error) {
+  if (!isFormVisible) setText("late-status", `Your last submission: ${error.message}`, "bad");
+  throw error;
 }
 
 /**
@@ -131,24 +152,21 @@ function confirmLoggedResponses(history) {
 }
 
 /**
- * Offers the responses that the reader can make to entry, and returns whether there is one.
+ * Offers the responses that the reader can make to entry, and returns whether an approval is among them.
  * @param {Omit<DetailsView, "certificate">} entry
  */
 export function offerResponses(entry) {
   if (!identity.principal) return false;
   confirmLoggedResponses(entry.history ?? []);
-  const isOpen = entry.kind === "action" && entry.outcome === "pending" && !entry.is_history_unknown;
-  const mayReview = isOpen && entry.review_command !== "";
-  // A denial withdraws the reader's approval.
-  const mayDeny = mayReview || isOpen && (entry.history ?? []).some((step) => step.kind === "review" && step.principal === identity.principal);
-  const mayCancel = isOpen && entry.principal === identity.principal;
+  const { may_approve: mayApprove, may_deny: mayDeny, may_cancel: mayCancel, note } = entry.responses;
   const mayRetry = findUnknownResponse(entry.index.slice(1)) !== undefined;
-  findElement("approve").hidden = !mayReview;
+  findElement("approve").hidden = !mayApprove;
   findElement("deny").hidden = !mayDeny;
   findElement("cancel").hidden = !mayCancel;
   findElement("retry").hidden = !mayRetry;
-  findElement("response").hidden = !mayDeny && !mayCancel && !mayRetry;
-  return mayDeny || mayCancel;
+  findElement("response").hidden = !mayApprove && !mayDeny && !mayCancel && !mayRetry;
+  setText("response-note", note);
+  return mayApprove;
 }
 
 /**
@@ -160,10 +178,13 @@ export function startSigning(signedIn, refreshPage) {
   renderUnknownOutcomes();
   addEventListener("storage", renderUnknownOutcomes);
   findElement("new-request").hidden = false;
-  findElement("new-request").addEventListener("click", () => findDialog("request-dialog").showModal());
+  findElement("new-request").addEventListener("click", openRequestDialog);
   findElement("request-close").addEventListener("click", () => findDialog("request-dialog").close());
-  handleForm("request", (fields) => submitAction(fields).finally(() => { refreshPage(); }));
-  handleForm("response", (fields, response) => submitResponse(fields, response).finally(() => { refreshPage(); }));
+  handleForm("request", (fields) => submitAction(fields)
+    .catch((error) => reportLateError(findDialog("request-dialog").open, error)).finally(() => { refreshPage(); }));
+  handleForm("response", (fields, response) => submitResponse(fields, response)
+    .catch((error) => reportLateError(findDialog("details").open, error)).finally(() => { refreshPage(); }));
+  for (const id of Object.values(FORM_IDS)) limitByteCount(id, "justification", MAX_JUSTIFICATION_BYTES);
   // Nobody may respond to an entry that the dialog does not show yet.
   let shownIndex = "";
   watchParameters(() => {
@@ -172,5 +193,7 @@ export function startSigning(signedIn, refreshPage) {
     findForm("response").reset();
     findElement("response").hidden = true;
     setText("response-status", "");
+    setText("response-note", "");
+    if (shownIndex) findDialog("request-dialog").close();
   });
 }

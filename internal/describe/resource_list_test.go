@@ -1,4 +1,4 @@
-package cli
+package describe
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 
 func checkResourceList(t *testing.T, text string, expected ...string) {
 	t.Helper()
-	set, err := parseResourceList(text)
+	set, err := ParseResourceList(text)
 	if names := slices.Collect((&certificate.Request{Resources: set}).AllResources()); err != nil || !slices.Equal(names, expected) {
 		t.Errorf("%q: got %q and %v, expected %q", text, names, err, expected)
 	}
@@ -32,12 +32,12 @@ func TestResourceListRefusesOtherFormats(t *testing.T) {
 		"pump/1  # spare", "pump/1#spare", "# pumps", "// pumps", "pump/1 pump/2", "pump/1   online", "pump/1\u00a0pump/2", "pump/1|pump/2", "pump/1,", `"pump/1, pump/2"`,
 		`"pump/1" "pump/2"`, `"pump/1`, "'pump/1'", "- pump/1", "-----", "pump/*", "pump/{1..3}", `pump\1`, "[north]", "Total", "\ufeffpump/1", "pump/M\xfcller",
 	} {
-		if _, err := parseResourceList("pump/0\n" + line + "\n"); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+		if _, err := ParseResourceList("pump/0\n" + line + "\n"); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
 			t.Errorf("%q: got %v, expected an error for line 2", line, err)
 		}
 	}
 	for _, text := range []string{"Pumps\npump/1", "\"Pumps\"\n\"pump/1\"", "Hostname\nweb-1", "resource_id\nweb-1"} {
-		if _, err := parseResourceList(text); err == nil || !strings.HasPrefix(err.Error(), "line 1: ") {
+		if _, err := ParseResourceList(text); err == nil || !strings.HasPrefix(err.Error(), "line 1: ") {
 			t.Errorf("%q: got %v, expected an error for the header", text, err)
 		}
 	}
@@ -45,7 +45,7 @@ func TestResourceListRefusesOtherFormats(t *testing.T) {
 
 func TestFormattedListNeverStartsWithAHeader(t *testing.T) {
 	for _, names := range [][]string{{"hsm", "rtu/south"}, {"host", "rtu"}} {
-		if set, err := parseResourceList(formatResourceList(names)); err != nil || !slices.Equal(slices.Collect(set.All()), names) {
+		if set, err := ParseResourceList(FormatResourceList(names)); err != nil || !slices.Equal(slices.Collect(set.All()), names) {
 			t.Errorf("the list of %q gives %v", names, err)
 		}
 	}

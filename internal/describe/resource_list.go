@@ -1,4 +1,4 @@
-package cli
+package describe
 
 import (
 	"cmp"
@@ -19,10 +19,10 @@ var (
 	headerPattern = regexp.MustCompile(`(?i)^((resource|device|host|target|asset)s?)?[_-]?(name|id|path)?s?$`)
 )
 
-// parseResourceList reads one resource a line. It skips empty lines, repeated
+// ParseResourceList reads one resource a line. It skips empty lines, repeated
 // names and the white space around a name. It refuses the marks of other formats
 // rather than guess, because each line is approved exactly as it is read.
-func parseResourceList(text string) (set certificate.ResourceSet, err error) {
+func ParseResourceList(text string) (set certificate.ResourceSet, err error) {
 	var names []string
 	lines, isListed := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n"), map[string]bool{}
 	hasPaths := slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "/") })
@@ -30,7 +30,7 @@ func parseResourceList(text string) (set certificate.ResourceSet, err error) {
 		if line = strings.TrimSpace(line); line == "" {
 			continue
 		}
-		name, err := parseResourceLine(line, hasPaths)
+		name, err := ParseResourceLine(line, hasPaths)
 		if err = cmp.Or(err, certificate.ValidateResource(name), certificate.ValidateCanonicalResource(name)); err != nil {
 			return set, fmt.Errorf("line %d: %w", i+1, err)
 		}
@@ -50,8 +50,8 @@ func parseResourceList(text string) (set certificate.ResourceSet, err error) {
 	return certificate.NewResourceSet(names)
 }
 
-// parseResourceLine returns the name in a line that is not empty. hasPaths says that some name in the file has a slash.
-func parseResourceLine(line string, hasPaths bool) (name string, _ error) {
+// ParseResourceLine returns the name in a line that is not empty. hasPaths says that some name in the file has a slash.
+func ParseResourceLine(line string, hasPaths bool) (name string, _ error) {
 	isQuoted := strings.HasPrefix(line, `"`)
 	switch {
 	case strings.ContainsAny(line, ",;\t"): // also within quotes, which a spreadsheet adds to such a cell
@@ -68,7 +68,7 @@ func parseResourceLine(line string, hasPaths bool) (name string, _ error) {
 	return name, nil
 }
 
-// formatResourceLine is the inverse of parseResourceLine.
+// formatResourceLine is the inverse of ParseResourceLine.
 func formatResourceLine(name string) string {
 	if plainNamePattern.MatchString(name) && strings.Contains(name, "/") {
 		return name
@@ -80,8 +80,8 @@ func looksLikeHeader(name string, hasPaths bool) bool {
 	return headerPattern.MatchString(name) || hasPaths && !strings.Contains(name, "/")
 }
 
-// formatResourceList is the inverse of parseResourceList. It starts with a name that does not look like a header.
-func formatResourceList(names []string) string {
+// FormatResourceList is the inverse of ParseResourceList. It starts with a name that does not look like a header.
+func FormatResourceList(names []string) string {
 	hasPaths := slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "/") })
 	if index := slices.IndexFunc(names, func(name string) bool { return !looksLikeHeader(name, hasPaths) }); index > 0 {
 		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
