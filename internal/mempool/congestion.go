@@ -24,7 +24,7 @@ type congestion struct {
 	completedSize, window int
 }
 
-// MarkFull records that the candidates of a block exceed what it can take.
+// MarkFull records that the council is at its capacity: its blocks are full, or its machines are short of CPU.
 func (p *Pool) MarkFull() { p.congestion.windowUntil = p.getNow() + throttleDuration }
 
 func (c *congestion) getWindow() int { return max(c.window, minWindow) }
@@ -63,9 +63,6 @@ func (p *Pool) isKeptOut(now time.Duration, next *item) bool {
 	isInherited := next.admittedAt < p.viewStartedAt && now >= c.limitedUntil
 	return now < c.windowUntil && p.lightTotal >= c.getWindow() && !next.isReserved && !isInherited
 }
-
-// IsWindowClosed reports that the window has kept inputs out of the last batch.
-func (p *Pool) IsWindowClosed() bool { return p.congestion.blockedAt != 0 }
 
 // observeWindow follows each attempt to fill a batch.
 func (c *congestion) observeWindow(now time.Duration, isClosed bool) {

@@ -259,6 +259,9 @@ func (o *Orderer) Tick() {
 	o.fetchMissing()
 	o.remindLeader()
 	o.updateInlinePath()
+	if o.view.cuts.highestHeight > o.core.Tip().Height {
+		o.observeCPUShortage()
+	}
 }
 
 // Deadline returns the next time at which Advance has something to do without a further event.
@@ -273,10 +276,7 @@ func (o *Orderer) ObserveCommit(commit *consensus.Commit) {
 		o.commitLatency += (min(o.now-arrivedAt, 2*o.commitLatency+minCutInterval) - o.commitLatency) / 8
 	}
 	o.acceptCuts()
-	// A closed window prevents full blocks, and so hides an overload. Attackers can keep it closed by slow commits, but cannot raise T.
-	if o.config.Pool.IsWindowClosed() && o.timing.Late > o.timing.UsualLate {
-		o.config.Pool.MarkFull()
-	}
+	o.observeCPUShortage()
 	o.config.Pool.MarkCommitted(commit.Ordered, o.core.Tip().Height)
 	// The earlier blocks may have waited for a deferred commit.
 	if o.now-commit.ArrivalTimes[len(commit.ArrivalTimes)-1] > o.getCongestedLatency() {

@@ -60,6 +60,14 @@ func (o *Orderer) observeProgress(height uint64, isFull, hasBacklog bool) {
 	}
 }
 
+// observeCPUShortage follows each commit, and each tick while a cut is uncommitted, since the commits of an overload can be seconds apart.
+// A shortage of CPU shows an overload before any block is full. Attackers can make commits slow, but cannot raise T.
+func (o *Orderer) observeCPUShortage() {
+	if o.timing.Late > o.timing.UsualLate {
+		o.config.Pool.MarkFull()
+	}
+}
+
 // GetProgress returns the progress as of the last event.
 func (o *Orderer) GetProgress() Progress {
 	return Progress{PendingSince: o.findPendingSince(), OverloadedUntil: o.progress.overloadedUntil}
