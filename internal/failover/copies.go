@@ -212,7 +212,12 @@ func (r *Router) allowsUnreportedCopy(e *Endpoint, now time.Time) bool {
 func (c *copier) sendRetry(call *Call, next candidate, notBefore time.Time) {
 	r, e := c.router, next.endpoint
 	window := &e.retries
-	if call.isDueWithin(max(r.getTargetLatency(), r.usualLatency)+timelyLatency, c.now) {
+	// A call that would time out wastes capacity only in an overload. Otherwise usualLatency may be the length of a past outage.
+	expectedLatency := r.getTargetLatency()
+	if e.isOverloaded() {
+		expectedLatency = max(expectedLatency, r.usualLatency)
+	}
+	if call.isDueWithin(expectedLatency+timelyLatency, c.now) {
 		return
 	}
 	notBefore = selectLaterTime(notBefore, next.refusedAt.Add(refusalPause))

@@ -255,3 +255,21 @@ func TestBacklogOfAnOutageYieldsInAnOverload(t *testing.T) {
 		t.Errorf("%d successes in %d round trips, expected some and at most one at a time for each member", count, roundTripCount)
 	}
 }
+
+// A call that has waited for the end of an outage raises usualLatency to the length of that outage.
+func TestRetryNearItsDeadlineIsWithheldOnlyFromOverloadedMembers(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		c := newTestClient(t, "a", "b")
+		c.setReports(&bulwarkv1.LoadReport{IsOverloaded: isOverloaded})
+		for _, m := range c.members {
+			m.stream.report.isOverloaded = isOverloaded
+		}
+		call := c.startSubmission("engineer")
+		call.deadline, c.usualLatency = c.now.Add(3*backlogAge), 4*backlogAge
+		c.runFor(stepMargin)
+		c.now = c.now.Add(backlogAge)
+		c.RecordAnswer(c.ReceiveAnswer(call.attempts[0].endpoint.stream, call.tag, c.now), Answer{Err: errors.New("timeout")}, c.now)
+		c.runFor(maxBackoff)
+		require.Equal(t, "the call is sent again", c.countSubmissions() > 1, !isOverloaded)
+	}
+}
