@@ -161,3 +161,24 @@ The last member was a slower machine in every column. Redemptions now add 1 ms b
 | From 9,000 a second | Requests probably leave the inline path, and a batch adds a round trip and a wait. | The p99 at 9,000 is 345 to 598 ms, against 248 to 276 with the earlier path. The phases at that rate were not examined. |
 | Light clients with devices | Packets. A device asks 11 members for each redemption, and each call travels alone. | Sending takes 0.94 of a machine's 2 cores and computing 0.60, and 0.14 are idle. With 4 cores the same load has a p50 of 100 ms. |
 | The highest rate, 16,000 against a limit of 150,000 | A member uses 57 to 59 µs for a request, of which its signature needs 12 to 14. Besides, a block waits for the 21st-fastest of these machines. | The median machine has 0.5 to 0.65 cores idle in the overload, and the members that are last take over 0.5 s to build a block. |
+
+## The main job on machines of 4 cores
+
+The machines above are too small for a thousand light clients. A model therefore also measured `985428ab` with 31 members and 20 load machines of 4 cores each, in `steady-light --redeem 0.9 --time-factor 2`:
+1,000 requesters, 1,000 devices and 2,000 requests a second for 30 s. The members' times come from histograms whose buckets are a factor of 1.4 apart. All times are in milliseconds.
+
+The limit at the worst site is about 60: 54.5 for propagation, 3 for the tunnels, and 3 for two fsyncs and two QC checks.
+
+| | Five gateways, no redemptions | Main job, better run | Main job, worse run |
+|---|---|---|---|
+| A request: typical; slowest 1% | 79; 122 | 118; 406 | 252; 979 |
+| The slowest 1% at the worst site, and its ratio to the limit | 128; 2.1 | 463; 7.7 | 1,097; 18 |
+| At its member until a block has it; from there to the commit (typical) | 21; 51 | 36; 69 | 102; 101 |
+| A typical block's vote, from its cut's arrival: half of the members, 90%, the last | 2, 5, 8 | 3, 6, 15 | 3, 13, 20 |
+| Its prepare QC | 26, 37, 37 | 31, 42, 43 | 41, 52, 54 |
+| Its commit | 55, 62, 70 | 65, 76, 81 | 81, 93, 107 |
+| The commit of each member's slowest 1% | 112, 125, 149 | 124, 377, 628 | 232, 465, 1,323 |
+| The median follower's cores: computing, in the kernel, on disk, stolen, idle | 0.32, 0.52, 0.11, 0.51, 2.45 | 0.75, 0.74, 0.07, 0.76, 1.67 | 0.74, 0.77, 0.05, 0.76, 1.61 |
+
+Three more runs on other machines had 244, 1,194 and 1,036 at the worst site. The median machine mostly waited for messages. The three members with the latest votes were among the five with the most stolen time in both runs,
+and the leader's consensus goroutine did nearly twice a follower's work. Capacity ended near 5,300 redeemed actions a second with 1.7 of 4 cores in use, so some stage is serial; it has not been traced.
