@@ -27,6 +27,8 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [retiring-members](retiring-members.md): Keeping a removed disk until the members have verified the log
 - [membership-guards](membership-guards.md): Erasing retired keys, dating a confirmation, convicted addresses and the limit on leaving machines
 - [checkpoints](checkpoints.md): Cosigning the log without a log key or a WAL record
+- [evidence-under-floods](evidence-under-floods.md): Evidence while the signer floods
+- [overdue-inputs](overdue-inputs.md): 
 
 ## Speed
 
@@ -60,6 +62,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [catch-up](catch-up.md): Snapshot starts, backfill and their cost
 - [transport](transport.md): Connections between members
 - [api-port](api-port.md): Protecting the API port from callers without a key
+- [deletion-limit](deletion-limit.md): One limit that every deletion checks
 
 ## Decisions
 
