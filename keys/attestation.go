@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
@@ -21,6 +22,12 @@ import (
 )
 
 const attestationMagic = "ssh-sk-attest-v01"
+
+// Any principal can log an attestation, so these bound the work of its verification.
+const (
+	maxAttestationRSABits = 4096
+	maxAuthorityCount     = 5
+)
 
 // Attestation proves that an authenticator of one maker has created a FIDO key. Members never verify one, since
 // the result of an X.509 check can change with the program's version. The proposer and each reviewer do.
@@ -42,6 +49,9 @@ func NewAttestation(key certificate.PrincipalKey, statement, challenge, authorit
 		return nil, err
 	}
 	attestation.Authorities = nil
+	if err := checkAuthorities(chain[min(1, len(chain)-1):]); err != nil {
+		return nil, err
+	}
 	for _, authority := range chain[min(1, len(chain)-1):] {
 		attestation.Authorities = append(attestation.Authorities, authority.Raw...)
 	}
@@ -58,11 +68,34 @@ func VerifyAttestation(key certificate.PrincipalKey, encoded []byte) (root *x509
 	if ssh.Unmarshal(encoded, &attestation) != nil {
 		return nil, errors.New("the attestation is missing or malformed")
 	}
+	authorities, _ := x509.ParseCertificates(attestation.Authorities) // verifyChain reports the error
+	if err := checkAuthorities(authorities); err != nil {
+		return nil, err
+	}
 	chain, err := attestation.verifyChain(key)
 	if err != nil {
 		return nil, err
 	}
 	return chain[len(chain)-1], nil
+}
+
+func checkAuthorities(authorities []*x509.Certificate) error {
+	if len(authorities) > maxAuthorityCount {
+		return fmt.Errorf("the maker's chain has %d certificates, expected at most %d", len(authorities), maxAuthorityCount)
+	}
+	for _, authority := range authorities {
+		if err := checkKeySize(authority); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkKeySize(parsed *x509.Certificate) error {
+	if key, isRSA := parsed.PublicKey.(*rsa.PublicKey); isRSA && key.N.BitLen() > maxAttestationRSABits {
+		return fmt.Errorf("the certificate of %.200q has an RSA key of %d bits, expected at most %d", parsed.Subject, key.N.BitLen(), maxAttestationRSABits)
+	}
+	return nil
 }
 
 // verifyChain checks the statement, which is in the packed format of WebAuthn, and returns the chain from its certificate to a root.
@@ -78,6 +111,9 @@ func (a *Attestation) verifyChain(key certificate.PrincipalKey) ([]*x509.Certifi
 	leaf, err := x509.ParseCertificate(statement.Certificate)
 	if err != nil {
 		return nil, fmt.Errorf("the authenticator has given no attestation certificate that can be parsed: %w", err)
+	}
+	if err := checkKeySize(leaf); err != nil {
+		return nil, err
 	}
 	var authenticatorData []byte
 	if err := cbor.Unmarshal(statement.AuthenticatorData, &authenticatorData); err != nil {

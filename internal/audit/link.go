@@ -40,8 +40,11 @@ type linker struct {
 	// subjects holds the requests that were pending or need an acknowledgment, and fleets the recent fleet approvals, which are large.
 	subjects, fleets *lru.Cache[certificate.RequestKey, *describe.Subject]
 	uploads          *lru.Cache[certificate.Hash, []byte]
-	// needsBreakGlass makes it look up the approval of each fleet use, which does not repeat that flag.
-	needsBreakGlass bool
+	// filter will test the records. With BreakGlass, the linker looks up the approval of each fleet use, which does not repeat that flag.
+	filter logrecord.Filter
+	// skipsRefusals is for a caller that ignores the refused requests that cite another.
+	skipsRefusals bool
+	budget        lookupBudget
 	// unreadableEnd is the latest end of an old window that linkTargets has failed to read, or zero.
 	unreadableEnd time.Time
 }
@@ -51,7 +54,7 @@ func (r *Reader) newLinker(filter *logrecord.Filter) *linker {
 	subjects, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedSubjectCount) // the sizes are positive
 	fleets, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedFleetCount)
 	uploads, _ := lru.New[certificate.Hash, []byte](cachedUploadCount)
-	return &linker{reader: r, subjects: subjects, fleets: fleets, uploads: uploads, needsBreakGlass: filter.BreakGlass}
+	return &linker{reader: r, subjects: subjects, fleets: fleets, uploads: uploads, filter: *filter, budget: newLookupBudget()}
 }
 
 // scanRecords is scanBlocks for the linked records of the selected entries. It
@@ -102,7 +105,7 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 func parseRecords(entries []indexedEntry) (records []logrecord.Record, err error) {
 	records = make([]logrecord.Record, len(entries))
 	for i := 0; i < len(entries) && err == nil; i++ {
-		records[i], err = logrecord.ParseRecord(entries[i].index, entries[i].data)
+		records[i], err = logrecord.ParseCompactRecord(entries[i].index, entries[i].data)
 	}
 	return records, err
 }
@@ -126,11 +129,11 @@ func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, recor
 func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record *logrecord.Record) (err error) {
 	request, decision := record.Request, &record.Decision
 	switch {
-	case request == nil:
+	case request == nil, l.skipsRefusals && request.Kind.HasTarget() && decision.Outcome == certificate.OutcomeDenied:
 		return nil
 	case request.Kind == certificate.RequestUpload && decision.Outcome == certificate.OutcomeAccepted:
 		l.uploads.Add(certificate.HashPart(request.Payload), bytes.Clone(request.Payload))
-	case describe.NeedsLookup(request) || request.IsFleetUse() && (l.needsBreakGlass || decision.Outcome == certificate.OutcomeDenied):
+	case describe.NeedsLookup(request) || describe.IsRefusedUse(record.Entry) || request.IsFleetUse() && l.filter.BreakGlass:
 		var target *describe.Subject
 		target, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
 		record.SetTarget(target)
@@ -142,7 +145,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 	case len(request.Parts) > 0:
 		record.Changes, err = l.assembleChanges(ctx, tip, record)
 	}
-	record.DescribeChanges(l.reader.config.Council())
+	record.Council = l.reader.config.Council()
 	if decision.Outcome == certificate.OutcomePending || decision.Acknowledgment != nil && !request.IsFleet() {
 		l.subjects.Add(request.Key(), describe.NewSubject(request, record.Changes))
 	} else if record.IsApproval() && request.IsFleet() {

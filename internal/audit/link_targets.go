@@ -9,7 +9,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
-	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // typicalLoggingDelay covers the distance between the time in most requests' IDs and that of their entries.
@@ -18,30 +17,62 @@ const typicalLoggingDelay = 10 * time.Second
 // linkTargets sets the subjects that linkRecord could not find. A refusal such as not_pending
 // names no related entry, but the ID of its target gives the time near which that was logged.
 func (l *linker) linkTargets(ctx context.Context, tip *certificate.Header, records []logrecord.Record) error {
+	if len(records) > 0 && l.budget.startTime.IsZero() {
+		l.budget.startTime = records[0].BlockTime
+	}
+	var candidates []*logrecord.Record
+	for i := range records {
+		if l.needsTarget(&records[i]) {
+			candidates = append(candidates, &records[i])
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *logrecord.Record) int { return getTargetTime(a).Compare(getTargetTime(b)) })
+	for len(candidates) > 0 {
+		count := 1
+		for count < len(candidates) && getTargetTime(candidates[count]).Sub(getTargetTime(candidates[count-1])) <= 2*typicalLoggingDelay {
+			count++
+		}
+		if err := l.linkGroup(ctx, tip, candidates[:count], records[0].BlockTime); err != nil {
+			return err
+		}
+		candidates = candidates[count:]
+	}
+	return nil
+}
+
+// linkGroup looks for the targets of group, whose cited times are sorted and close. chunkTime is that of the first record of their chunk.
+func (l *linker) linkGroup(ctx context.Context, tip *certificate.Header, group []*logrecord.Record, chunkTime time.Time) error {
 	for _, radius := range []time.Duration{typicalLoggingDelay, certificate.RequestWindow} {
 		unlinked := make(map[certificate.RequestKey][]*logrecord.Record)
 		var windows []logrecord.Range
-		for i := range records {
-			if record := &records[i]; record.IsUnlinked {
-				key, idTime := record.Request.Target.Key(), record.Request.Target.ID.Time().Time()
-				unlinked[key] = append(unlinked[key], record)
-				windows = append(windows, logrecord.Range{Since: idTime.Add(-radius), Until: idTime.Add(radius + time.Microsecond), ToIndex: record.Index})
-			}
+		for _, record := range l.admitLookups(group, radius) {
+			key, idTime := record.Request.Target.Key(), getTargetTime(record)
+			unlinked[key] = append(unlinked[key], record)
+			windows = append(windows, logrecord.Range{Since: idTime.Add(-radius), Until: idTime.Add(radius + time.Microsecond), ToIndex: record.Index})
 		}
 		for _, window := range mergeWindows(windows) {
-			if window.Since.After(tip.Time.Time()) || window.Until.Before(l.reader.config.Council().Genesis().Time.Time()) {
-				continue
-			}
 			link := l.linkWindow
-			if records[0].BlockTime.Sub(window.Until) > certificate.MaxReviewPeriod {
+			if chunkTime.Sub(window.Until) > certificate.MaxReviewPeriod {
 				link = l.linkOldWindow
 			}
 			if err := link(ctx, tip, window, unlinked); err != nil {
 				return err
 			}
 		}
+		group = slices.DeleteFunc(slices.Clone(group), func(record *logrecord.Record) bool { return !l.needsTarget(record) })
 	}
+	l.budget.chargeMisses(group)
 	return nil
+}
+
+// needsTarget reports whether record lacks a target that can be in the log, and the filter can select it.
+func (l *linker) needsTarget(record *logrecord.Record) bool {
+	if !record.IsUnlinked || record.HasUnreadableTarget {
+		return false
+	}
+	idTime, genesisTime := getTargetTime(record), l.reader.config.Council().Genesis().Time.Time()
+	canExist := record.BlockTime.Sub(idTime) >= -certificate.RequestWindow && genesisTime.Sub(idTime) <= certificate.RequestWindow
+	return canExist && l.filter.Contains(record.Index, record.Time) && (l.filter.Outcome == 0 || l.filter.Outcome == record.Decision.Outcome)
 }
 
 // linkOldWindow is linkWindow for targets that cannot have been pending. Any principal can cite such an ID, so a part of the log that is
@@ -58,7 +89,7 @@ func (l *linker) linkOldWindow(ctx context.Context, tip *certificate.Header, win
 	}
 	for _, records := range unlinked {
 		for _, record := range records {
-			record.HasUnreadableTarget = record.HasUnreadableTarget || record.Request.Target.ID.Time().Time().Before(window.Until)
+			record.HasUnreadableTarget = record.HasUnreadableTarget || getTargetTime(record).Before(window.Until)
 		}
 	}
 	return nil
@@ -88,7 +119,7 @@ func (l *linker) linkWindow(ctx context.Context, tip *certificate.Header, window
 		}
 		for _, record := range unlinked[target.Request.Key()] {
 			if target.Index < record.Index {
-				record.SetTarget(describe.NewSubject(target.Request, target.Changes))
+				record.SetTarget(target.NewOwnSubject())
 			}
 		}
 		return err

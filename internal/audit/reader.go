@@ -116,6 +116,8 @@ type Reader struct {
 	progressTimeout time.Duration
 	starts          startClaims
 	receivedSizes   [certificate.MaxMemberCount]atomic.Int64
+	// snapshotDiscontinuityIndex is that of the snapshot with the roots of the search index.
+	snapshotDiscontinuityIndex atomic.Uint64
 	// abandonedNames has the members that an optionalRead has stopped waiting for.
 	abandonedNames sync.Map
 

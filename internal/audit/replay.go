@@ -61,6 +61,9 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if err != nil {
 		return nil, err
 	}
+	if err := checkEndReached(tip, options.Range); err != nil && options.Shard.Count > 0 { // join would refuse the result
+		return nil, err
+	}
 	if err := r.resetForgedCursor(ctx, tip, progress); err != nil {
 		return nil, err
 	}
@@ -97,6 +100,9 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if err := errors.Join(err, file.save(progress)); err != nil {
 		return nil, err
 	}
+	if checkEndReached(tip, options.Range) != nil {
+		r.config.OnWarning(fmt.Errorf("the range ends before index %d, but the source has only %d entries, so the rest is not verified", options.Range.ToIndex, tip.LogSize))
+	}
 	if options.Shard.Number == options.Shard.Count && r.isUnderRetiredKeys(progress.Next.Height-1) {
 		r.config.OnWarning(fmt.Errorf("the range ends under retired keys: its entries are in today's log, but only a replay that continues from index %d proves its block headers", progress.Next.LogSize))
 	}
@@ -118,6 +124,14 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	result.FirstIndex, result.LogSize, result.Shard = start.LogSize, end.LogSize, report
 	report.Checksum = result.computeChecksum()
 	return result, nil
+}
+
+// checkEndReached fails if selection has a ToIndex, and reaches beyond tip.
+func checkEndReached(tip *certificate.Header, selection logrecord.Range) error {
+	if selection.ToIndex == 0 || selection.IsEndedBy(tip.LogSize, tip.Time) {
+		return nil
+	}
+	return newBeyondTipError(tip, selection.ToIndex-1)
 }
 
 // findReplayBounds returns the bounds of the blocks that remain for a replay.

@@ -61,6 +61,8 @@ type ReportRow struct {
 	ExpiresAt time.Time           `json:"expires_at,omitzero"`
 
 	key certificate.RequestKey
+	// subject has the changes of a governance request until the row is emitted.
+	subject *describe.Subject
 	// lastIndex is that of the latest entry applied, which a later pass may read again.
 	lastIndex uint64
 	// isOutOfOrder means that later rows may have been emitted.
@@ -140,11 +142,12 @@ func (r *ReportRow) settle(now time.Time) (isFinal bool) {
 type reporter struct {
 	filter logrecord.Filter
 	// query, if not nil, selects every entry on which a matching row depends.
-	query searchindex.Query
-	yield func(*ReportRow) bool
-	queue []*ReportRow
-	rows  map[certificate.RequestKey]*ReportRow
-	ends  operationEnds
+	query         searchindex.Query
+	yield         func(*ReportRow) bool
+	queue         []*ReportRow
+	rows          map[certificate.RequestKey]*ReportRow
+	ends          operationEnds
+	discontinuity discontinuityTracker
 	// backlogLimit is the length of queue at which final rows pass the open ones, and new requests are deferred.
 	backlogLimit int
 	// isDeferring means that the requests from resumeIndex on are left to another pass. Earlier ones have had their row.
@@ -222,7 +225,9 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	filter := report.filter
 	var now time.Time // the latest that is authenticated
 	mode := readMode{selectEntry: newReportSelector(filter), query: report.query}
-	err := r.newLinker(&logrecord.Filter{}).scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []logrecord.Record, next *chunk) func() error {
+	linker := r.newLinker(&logrecord.Filter{})
+	linker.skipsRefusals = true
+	err := linker.scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []logrecord.Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {
 			for i := range records {
@@ -230,6 +235,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 					report.firstTime = now
 				}
 				report.addRecord(&records[i])
+				report.discontinuity.addRecord(&records[i], r.config.Council())
 			}
 			if !r.isUnderRetiredKeys(last.Height) {
 				now = last.Time.Time()
@@ -255,7 +261,15 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 			ordered = append(ordered, row)
 		}
 	}
+	if err := r.settleFleetOperations(ctx, tip, report.queue); err != nil {
+		return Coverage{}, err
+	}
+	// The search index has no statements, but its snapshot has their result.
+	discontinuityIndex := max(report.discontinuity.index, r.snapshotDiscontinuityIndex.Load())
 	for _, row := range append(ordered, stillOpen...) {
+		if row.status != nil && row.DecisionIndex < discontinuityIndex {
+			row.status.IsExpired = true
+		}
 		if !report.emitRow(row) {
 			break
 		}
@@ -326,8 +340,11 @@ func (r *reporter) addRequest(record *logrecord.Record) {
 	row := &ReportRow{
 		Index: record.Index, Time: record.BlockTime, Kind: request.Kind, Principal: request.Principal, ID: request.ID,
 		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
-		BreakGlass: request.BreakGlass, Urgent: request.Urgent, NotBefore: request.GetWindowStart(), Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
+		BreakGlass: request.BreakGlass, Urgent: request.Urgent, NotBefore: request.GetWindowStart(), Reviews: []ReportReview{}, key: request.Key(),
 		needsOperation: needsOperation,
+	}
+	if request.Kind == certificate.RequestGovernance {
+		row.subject = record.NewOwnSubject()
 	}
 	row.setDecision(record, r.filter.Resource, r.ends)
 	r.queue, r.rows[row.key] = append(r.queue, row), row
@@ -388,6 +405,10 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 
 func (r *reporter) emitRow(row *ReportRow) bool {
 	delete(r.rows, row.key)
+	if row.subject != nil { // the queue may still hold row, and must not keep its parsed changes
+		row = new(*row)
+		row.Changes = row.subject.ListChanges()
+	}
 	principal := r.filter.Principal
 	isInvolved := principal == "" || principal == row.Principal || r.filter.IsPrincipalChanged(row.Changes) ||
 		slices.ContainsFunc(row.Reviews, func(review ReportReview) bool { return review.Principal == principal })

@@ -30,7 +30,7 @@ func (r *Reader) Search(ctx context.Context, filter logrecord.Filter, yield func
 		records = filter.SelectRecords(records)
 		return func() error {
 			for _, record := range records {
-				if !yield(record) {
+				if !yield(record.Expand()) {
 					return errScanStopped
 				}
 			}

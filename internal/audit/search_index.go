@@ -63,6 +63,7 @@ func (r *Reader) listIndexedSegments(ctx context.Context, tip *certificate.Heade
 	if err != nil {
 		return nil, err
 	}
+	r.snapshotDiscontinuityIndex.Store(machine.Directory().GetDiscontinuityIndex())
 	var height, index uint64
 	for _, certified := range machine.Directory().ListSearchRoots() {
 		if certified.Root != (certificate.Hash{}) && height >= start.Height && certified.EndHeight <= end.Height {

@@ -165,6 +165,9 @@ func JoinShards(outputs []ShardOutput) (*JoinResult, error) {
 			joined.Root = shard.Root
 		}
 	}
+	if err := checkEndReached(&certificate.Header{LogSize: last.LogSize, Time: certificate.TimestampOf(last.TipTime)}, last.Shard.Range); err != nil {
+		return nil, fmt.Errorf("%s: %w", last.name, err)
+	}
 	return joined, nil
 }
 

@@ -22,12 +22,13 @@ it ends. It needs no key and no network. With a council.json, the shards must be
 
 The outputs are not signed, so keep them where only the auditor can write.
 
-Exit codes: 0 covered, 1 a shard is missing, overlapping, altered or failed, 2 usage.`,
+Exit codes: 0 covered, 1 a shard is missing, overlapping, altered or failed, 2 usage,
+4 the shards end before their --to.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			result, err := joinShardFiles(paths)
 			if err != nil {
-				return err
+				return explainAuditError(err)
 			}
 			if flags.councilPath != "" || os.Getenv("BULWARK_COUNCIL") != "" {
 				council, err := flags.readCouncilFile()
@@ -37,6 +38,10 @@ Exit codes: 0 covered, 1 a shard is missing, overlapping, altered or failed, 2 u
 				if council.ID() != result.CouncilID {
 					return fmt.Errorf("the shards are of council %s, expected %s", result.CouncilID, council.ID())
 				}
+			}
+			if result.IsStale {
+				printAuditWarning(command, fmt.Errorf("the source of the last shard was stale, or of unknown age: it ends before index %d at %s, and any later entries are missing from this result",
+					result.LogSize, formatTime(result.TipTime)))
 			}
 			return printResult(command, result, func(output io.Writer) {
 				fmt.Fprintf(output, "%d shards cover the log of council %s without a gap.\n", result.ShardCount, result.CouncilID)

@@ -28,7 +28,8 @@ A source that serves wrong data is reported with the index, and another is used.
 With --shard K/N, N processes on any machines share the work, and "bulwark audit join"
 checks their saved JSON outputs. Give them one --to if the log grows meanwhile.
 
-Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
+Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered, or none
+reaches the --to of a shard.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			if err := cmp.Or(flags.checkResumable(options.CursorPath), checkFilePath("--cursor", options.CursorPath)); err != nil {

@@ -11,13 +11,24 @@ type Subject struct {
 	Resources certificate.ResourceSet `json:"resources,omitzero"`
 	// Changes are those of a governance request, if they are known.
 	Changes certificate.ChangeSet `json:"-"`
+	// EncodedChanges replaces Changes where the parsed form, which can be over 100 times larger, must not be kept.
+	EncodedChanges []byte `json:"-"`
 	// BreakGlass is unknown, and false, where ReadCitedSubject describes the use of a fleet.
 	BreakGlass bool `json:"-"`
 }
 
 // NewSubject describes request, which proposes changes.
 func NewSubject(request *certificate.Request, changes certificate.ChangeSet) *Subject {
-	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes, request.BreakGlass}
+	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes, nil, request.BreakGlass}
+}
+
+// ListChanges returns Changes, or parses EncodedChanges.
+func (s *Subject) ListChanges() certificate.ChangeSet {
+	if s.EncodedChanges == nil {
+		return s.Changes
+	}
+	changes, _ := certificate.ParseChangeSet(s.EncodedChanges) // the council has denied a malformed one
+	return changes
 }
 
 // DescribeResources is certificate.Request.DescribeResources.
@@ -30,6 +41,12 @@ func (s *Subject) DescribeResources() string {
 func NeedsLookup(request *certificate.Request) bool {
 	return request.Kind == certificate.RequestReview || request.Kind == certificate.RequestCancel || request.Kind == certificate.RequestAcknowledge ||
 		request.IsFleetUse() && request.Resource == ""
+}
+
+// IsRefusedUse reports whether entry denies a result or a use of a fleet. Its signer has chosen its action and its resource.
+func IsRefusedUse(entry *certificate.Entry) bool {
+	request := entry.Request
+	return request != nil && (request.IsFleetUse() || request.Kind == certificate.RequestResult) && entry.Decision.Outcome == certificate.OutcomeDenied
 }
 
 // ReadCitedSubject returns the subject of a redemption or a revocation, accepted

@@ -185,8 +185,8 @@ func (f *ParquetFile) AddRecord(record *logrecord.Record) error {
 		row.TargetAction, row.TargetResource = record.Subject.Action, record.Subject.Resource
 		row.Resources = slices.Collect(record.Subject.Resources.All())
 	}
-	if record.Changes != nil {
-		changes, err := json.Marshal(record.Changes)
+	if changeSet := record.ListOwnChanges(); changeSet != nil {
+		changes, err := json.Marshal(changeSet)
 		if err != nil {
 			return err
 		}

@@ -68,7 +68,8 @@ func (f Format) EncodeRecords(records []logrecord.Record, filter *logrecord.Filt
 	writer.UseCRLF = true
 	for rest = records; len(rest) > 0 && output.Len() < MaxEncodedSize && err == nil; rest = rest[1:] {
 		if f == FormatJSONLines {
-			err = encoder.Encode(&rest[0])
+			record := rest[0].Expand()
+			err = encoder.Encode(&record)
 		} else {
 			err = writeCSVRows(writer, &rest[0], filter, columnCount)
 		}
@@ -134,7 +135,7 @@ func formatRow(r *logrecord.Record, filter *logrecord.Filter) ([]string, error) 
 			row = append(row, r.Subject.Action, r.Subject.DescribeResources())
 		}
 	}
-	changes := filter.FormatChanges(r.Changes, maxChangesCellSize)
+	changes := filter.FormatChanges(r.ListOwnChanges(), maxChangesCellSize)
 	if r.Inheritance != nil && !filter.SelectsAll() {
 		changes = filter.FormatInitialState(r, maxChangesCellSize)
 	}

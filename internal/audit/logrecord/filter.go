@@ -68,17 +68,18 @@ func (f *Filter) Matches(record *Record) bool {
 	}
 	subject := record.Subject
 	if subject == nil {
-		subject = describe.NewSubject(record.Request, record.Changes)
+		subject = record.NewOwnSubject()
 	}
-	// A denied use of a fleet may name another action or resource than its subject.
+	// A denied result or use of a fleet may name another action or resource than its subject.
+	hasOwnNames := record.Request.Kind == certificate.RequestResult || record.Request.IsFleetUse() && !describe.NeedsLookup(record.Request)
 	matchesNames := f.matchesSubject(subject) || describe.NewOperation(record.Entry) != nil && f.MatchesAncestor(record.Request) ||
-		record.Request.IsFleetUse() && !describe.NeedsLookup(record.Request) && f.matchesSubject(describe.NewSubject(record.Request, nil))
-	return (f.Principal == "" || record.Involves(f.Principal) || f.IsPrincipalChanged(subject.Changes)) && matchesNames &&
-		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || subject.BreakGlass)
+		hasOwnNames && f.matchesSubject(describe.NewSubject(record.Request, nil))
+	return matchesNames && (f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || subject.BreakGlass) &&
+		(f.Principal == "" || record.Involves(f.Principal) || f.IsPrincipalChanged(subject.ListChanges()))
 }
 
 func (f *Filter) matchesSubject(subject *describe.Subject) bool {
-	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.Changes, f.matchesResourceChange))
+	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.ListChanges(), f.matchesResourceChange))
 }
 
 // MatchesAncestor reports whether request is a matching action on an ancestor of a matching resource.
@@ -179,6 +180,9 @@ func (f *Filter) NewSelector() func(entry []byte) bool {
 		}
 		if summary.RequestKind == certificate.RequestAction && (f.BreakGlass && !summary.BreakGlass || f.Outcome != 0 && f.Outcome != summary.Outcome) {
 			return false
+		}
+		if summary.RequestKind == certificate.RequestResult && summary.Outcome == certificate.OutcomeDenied { // it may cite other names than its own
+			return bytes.Contains(entry, principal)
 		}
 		// The lease or the freeze of an ancestor lacks the rest of the resource's name.
 		return bytes.Contains(entry, principal) && bytes.Contains(entry, action) && (summary.HasEffects || bytes.Contains(entry, resource))

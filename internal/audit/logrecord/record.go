@@ -27,8 +27,10 @@ type Record struct {
 	*changeset.Diff
 	// IsUnlinked means that the linker has not found the request that the entry cites.
 	IsUnlinked bool `json:"-"`
-	// HasUnreadableTarget means that the request may be in blocks that no source has served.
+	// HasUnreadableTarget means that the request may be in blocks that the linker has not read.
 	HasUnreadableTarget bool `json:"-"`
+	// Council, if set, is the one with which Expand describes the changes.
+	Council *certificate.Council `json:"-"`
 }
 
 // SetTarget records the cited request, or nil if it was not found. The use of one resource of a fleet has that as its subject,
@@ -36,7 +38,7 @@ type Record struct {
 func (r *Record) SetTarget(target *describe.Subject) {
 	r.IsUnlinked = target == nil
 	switch request := r.Request; {
-	case request.IsFleetUse() && target != nil && target.Action == request.Action && target.Resources.Contains(request.Resource):
+	case (request.IsFleetUse() || request.Kind == certificate.RequestResult) && target != nil && target.Action == request.Action && target.Resources.Contains(request.Resource):
 		r.Subject = &describe.Subject{Kind: target.Kind, Action: target.Action, Resource: request.Resource, BreakGlass: target.BreakGlass}
 	case describe.NeedsLookup(request) || r.Decision.Outcome == certificate.OutcomeDenied:
 		r.Subject = target
@@ -45,6 +47,16 @@ func (r *Record) SetTarget(target *describe.Subject) {
 
 // ParseRecord returns the record of the entry at index, with what the entry alone tells.
 func ParseRecord(index uint64, data []byte) (Record, error) {
+	record, err := ParseCompactRecord(index, data)
+	if err == nil {
+		record = record.Expand()
+	}
+	return record, err
+}
+
+// ParseCompactRecord is ParseRecord for a caller that holds many records. Any principal can log
+// a governance request that is denied, so it leaves the changes of one to Expand.
+func ParseCompactRecord(index uint64, data []byte) (Record, error) {
 	entry, err := certificate.ParseEntry(data)
 	if err != nil {
 		return Record{}, fmt.Errorf("certified entry at index %d: %w", index, err)
@@ -54,10 +66,34 @@ func ParseRecord(index uint64, data []byte) (Record, error) {
 	case request == nil:
 	case request.Kind == certificate.RequestReview:
 		record.Verdict = request.Verdict()
-	case request.Kind == certificate.RequestGovernance && len(request.Parts) == 0:
+	case request.Kind == certificate.RequestGovernance && len(request.Parts) == 0 && entry.Decision.Outcome != certificate.OutcomeDenied:
 		record.Changes, _ = certificate.ParseChangeSet(request.Payload) // the council has denied a malformed one
 	}
 	return record, nil
+}
+
+// hasEncodedChanges reports whether the changes of r are only in the payload of its request.
+func (r *Record) hasEncodedChanges() bool {
+	return r.Changes == nil && r.Request != nil && r.Request.Kind == certificate.RequestGovernance && len(r.Request.Parts) == 0
+}
+
+// NewOwnSubject describes the request of r, and parses no changes.
+func (r *Record) NewOwnSubject() *describe.Subject {
+	subject := describe.NewSubject(r.Request, r.Changes)
+	if r.hasEncodedChanges() {
+		subject.EncodedChanges = r.Request.Payload
+	}
+	return subject
+}
+
+// Expand returns a copy of r with its Changes and, if Council is set, its Diff.
+func (r *Record) Expand() Record {
+	expanded := *r
+	expanded.Changes = r.ListOwnChanges()
+	if r.Council != nil {
+		expanded.DescribeChanges(r.Council)
+	}
+	return expanded
 }
 
 // DescribeChanges sets the diff of a governance request whose Changes are known.
@@ -70,7 +106,15 @@ func (r *Record) DescribeChanges(council *certificate.Council) {
 // ListChanges returns the changes of the record or of its subject.
 func (r *Record) ListChanges() certificate.ChangeSet {
 	if r.Subject != nil {
-		return r.Subject.Changes
+		return r.Subject.ListChanges()
+	}
+	return r.ListOwnChanges()
+}
+
+// ListOwnChanges returns the Changes of Expand.
+func (r *Record) ListOwnChanges() certificate.ChangeSet {
+	if r.hasEncodedChanges() {
+		return r.NewOwnSubject().ListChanges()
 	}
 	return r.Changes
 }
