@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -41,6 +42,7 @@ type confirmation struct {
 	// hasLatestTip means that the last confirming poll gave tipClock the time of the council's latest block.
 	hasLatestTip atomic.Bool
 	tipClock     *tipClock
+	successors   statesync.SuccessorClient
 	// checkedHeight belongs to extendConfirmation.
 	checkedHeight uint64
 	// deferredReplies belongs to the consensus goroutine.

@@ -117,7 +117,7 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 
 // queryPeerPort asks peer once. After a key mismatch, as on a machine that its own membership does not name yet, it accepts an unauthenticated answer, but only one with a successor.
 func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council, peer certificate.Member, tips *tipReports) (trustroot.Answer, error) {
-	status, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
+	status, err := m.confirmation.successors.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
 	if err == nil {
 		if status.Next == nil {
 			m.confirmation.tipClock.advance(m.readClock(), status.TipTime)

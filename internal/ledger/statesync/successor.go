@@ -25,16 +25,27 @@ type PeerStatus struct {
 // FetchSuccessor asks the peer with the given id for the transition after council. openStream is as in Config.
 func FetchSuccessor(ctx context.Context, openStream func(context.Context, certificate.MemberID) (net.Conn, error),
 	id certificate.MemberID, council *certificate.Council,
-) (status PeerStatus, _ error) {
-	source, sequence := peer{id: id, config: &Config{OpenStream: openStream, ResponseTimeout: successorResponseTimeout}}, council.Membership().Sequence()
+) (PeerStatus, error) {
+	source := newSuccessorSource(openStream, id)
 	defer source.closeStream()
+	return source.fetchSuccessor(ctx, council)
+}
+
+func newSuccessorSource(openStream func(context.Context, certificate.MemberID) (net.Conn, error), id certificate.MemberID) *peer {
+	return &peer{id: id, config: &Config{OpenStream: openStream, ResponseTimeout: successorResponseTimeout}}
+}
+
+// fetchSuccessor leaves the stream open only after a whole response without a transition.
+func (p *peer) fetchSuccessor(ctx context.Context, council *certificate.Council) (status PeerStatus, _ error) {
+	sequence := council.Membership().Sequence()
 	isTipNext, hasTip := false, false
-	for chunk, err := range source.fetchChunks(ctx, request{kind: requestStatus, first: sequence, last: statusAsksCurrent}, maxValueSize) {
+	for chunk, err := range p.fetchChunks(ctx, request{kind: requestStatus, first: sequence, last: statusAsksCurrent}, maxValueSize) {
 		switch {
 		case err != nil:
 			return PeerStatus{}, err
+		case hasTip && !status.IsCurrent && string(chunk) == currentMarker:
+			status.IsCurrent = true
 		case hasTip:
-			status.IsCurrent = string(chunk) == currentMarker
 			return status, nil
 		case isTipNext:
 			if tip, err := parseVerifiedHeader(council, chunk); err == nil { // an honest peer's may be of an earlier membership
