@@ -8,4 +8,4 @@ The request timed out after 30 s, while 1,900 others were decided in the same vi
 **Fix.** The pool queues an input again once another block is committed at its block's height. No later block of the view marks it as built, since the leader could otherwise repeat the trick before each batch.
 A member that sees a prepare QC for another block than its own shows its cut to the signers, who then hold two cuts for one height.
 
-**Tests.** `TestInputOfALosingBlockIsBatchedOnce`, and the attack "origins get cuts of their own" of `TestOrderingAttacksStayWithinTheBounds`.
+**Tests.** `TestInputOfALosingBlockIsBatchedOnce` and `TestQCForAnotherBlockRevealsTheLeadersTwoCuts`.
