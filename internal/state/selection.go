@@ -101,7 +101,8 @@ type cursor struct {
 	isKeyChecked bool
 }
 
-// cursorHeap has the cursor with the principal's next input first. Each has an input left.
+// cursorHeap has the cursor with the principal's next input first. Each is at a candidate, unless its source is dropped. So the
+// order in which a Select skips inputs, and reaches maxSkipCount, does not depend on the obsolete ones that a run still holds.
 type cursorHeap []cursor
 
 func (c *cursor) getInput() *Input { return c.run.inputs[c.offset] }
@@ -345,6 +346,9 @@ func (s *selector) takeTurns(queues *queueHeap, blockCount int, take func(*princ
 			s.chargeHead(queue)
 		}
 		position.offset++
+		if !s.isDropped[position.source] {
+			s.findCandidate(position)
+		}
 		queue.cursors.restore()
 		if s.findHead(queue) {
 			heap.Fix(queues, 0)
@@ -419,10 +423,6 @@ func (s *selector) findHead(queue *principalQueue) bool {
 		position := &queue.cursors[0]
 		if s.isDropped[position.source] {
 			heap.Pop(&queue.cursors)
-			continue
-		}
-		if s.skipUnorderable(position) {
-			queue.cursors.restore()
 			continue
 		}
 		queue.head = s.base.dropUnneededProof(position.getInput())

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -109,4 +110,37 @@ func TestUnorderableRequestsOfOnePrincipalHideNoOtherOfTheirSource(t *testing.T)
 	}
 	built, _ := h.commitDraft(h.makeDraft(append(parseSource(stale...), parseSource(inputs...)...)))
 	require.Equal(t, "the ordered inputs", len(built.Layer.Ordered()), len(inputs))
+}
+
+// One member has committed the parent, and so forgets its inputs, while the other only skips them. Both must reach maxSkipCount at the same input.
+func TestLimitOnSkipsDoesNotDependOnTheCommittedHeight(t *testing.T) {
+	h := newHarness(t)
+	approval := h.submit("ann", openGate, permitted)
+	makeRun := func(pattern string) (inputs []*Input) {
+		for _, kind := range pattern {
+			if kind == 'v' {
+				inputs = append(inputs, h.signCitation(approval))
+				continue
+			}
+			for range maxSkipCount * 3 / 4 {
+				inputs = append(inputs, h.attachStaleProof(h.signCitation(approval), approval))
+			}
+		}
+		return inputs
+	}
+	// In the order of their IDs, v is a valid request and s many stale ones.
+	start, middle, end := makeRun("vv"), makeRun("vsv"), makeRun("sv")
+	parent, _ := buildDraft(h.voter, nil, h.makeDraft(parseSource(start[1])))
+	committed, _ := buildDraft(h.leader, nil, h.makeDraft(parseSource(start[1])))
+	h.leader.Commit(committed.Layer)
+	makeDraft := func() *Draft {
+		draft := h.makeDraft(append(parseSource(slices.Concat(start, end)...), parseSource(middle...)...))
+		draft.Height++
+		draft.Block.Time, draft.Block.FirstIndex = draft.Block.Time.Add(blockInterval), draft.Block.FirstIndex+uint64(len(parent.Entries))
+		return draft
+	}
+	ahead, _ := buildDraft(h.leader, nil, makeDraft())
+	behind, _ := buildDraft(h.voter, parent.Layer, makeDraft())
+	require.Equal(t, "the ordered inputs, of four valid ones", len(ahead.Layer.Ordered()), 3)
+	require.Equal(t, "the blocks are equal", slices.EqualFunc(ahead.Entries, behind.Entries, bytes.Equal), true)
 }

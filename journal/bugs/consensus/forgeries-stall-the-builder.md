@@ -15,5 +15,8 @@ A member built twelve empty blocks in one turn of 300 to 400 ms. It took that ga
 An inline group of a non-member is a fault. A turn counts the selection's steps and the refused inputs. A block skips at most 256 unorderable requests of a source, and the origin of a dropped source is penalized.
 That limit counts no ordered or expired input, because members differ in how many of those they have already forgotten.
 
+**A fault in the first version of that limit.** A model that read the fix found that those inputs still mattered. A principal's runs were sorted by their next input, even an ordered one, and skipped lazily.
+So two members with different committed heights could reach the limit in different runs, and build different blocks. A run now moves to its next candidate before it is sorted again.
+
 **Tests.** `TestSelectionsVerifyNoForgeryAgain`, `TestInvalidQCIsVerifiedOnceAndIgnoredWhileItsApprovalIsRecent`, `TestUnorderableInputsCostEachBlockFewChecks`, `TestInlineGroupOfANonMemberIsAFault`,
-`TestForgerBehindAnotherCopyIsPenalizedOnce` and `TestCostlyEmptyBlocksAreBuiltInSeveralTurns`.
+`TestLimitOnSkipsDoesNotDependOnTheCommittedHeight`, `TestForgerBehindAnotherCopyIsPenalizedOnce` and `TestCostlyEmptyBlocksAreBuiltInSeveralTurns`.
