@@ -18,6 +18,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
 
 const (
@@ -37,6 +38,7 @@ func (m *member) startStorage() error {
 	factory := promauto.With(m.metrics.registry)
 	m.ledger.Store.SetAssignment(m.newAssignment())
 	m.ledger.Store.SetDeletionLimit(m.getDeletionLimit)
+	m.newSyncClient(statesync.MaxDownloadRate).UseHolders()
 	if err := m.startArchiver(factory); err != nil {
 		return err
 	}

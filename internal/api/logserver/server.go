@@ -147,7 +147,7 @@ func (s *server) serveFrames(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", binaryContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	hasStarted := false
-	for frame, err := range s.Store.ScanFrames(r.Context(), first, last) {
+	for frame, err := range s.Store.NewReader(r.Context(), nil).ScanFrames(first, last) {
 		if err != nil && !hasStarted {
 			s.writeStoreError(w, err)
 			return

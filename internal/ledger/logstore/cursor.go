@@ -28,6 +28,9 @@ type cursor struct {
 	// evicted reads the frames of an evicted segment, and runLength counts the consecutive ones so far.
 	evicted   frameStream
 	runLength int
+	// asksHolders lets the cursor read evicted frames from other members. relay is the state of that.
+	asksHolders bool
+	relay       holderRelay
 }
 
 func (s *Store) newCursor(ctx context.Context) *cursor { return &cursor{store: s, ctx: ctx} }
@@ -38,6 +41,7 @@ func (c *cursor) close() {
 	}
 	c.segment, c.file = nil, nil
 	c.evicted.close()
+	c.relay.reset()
 }
 
 // seek opens the sealed or active segment that holds block.

@@ -21,7 +21,24 @@ type RangeSource interface {
 }
 
 // readEvicted returns the verified frame at a location in the open, evicted segment.
-func (c *cursor) readEvicted(location segment.FrameLocation) (data []byte, err error) {
+// The holders come first while the archive is known to fail, since it may take archiveTimeout to do so.
+func (c *cursor) readEvicted(location segment.FrameLocation) ([]byte, error) {
+	prefersHolders := c.relay.isActive() || c.store.isArchiveUnreachable.Load()
+	if prefersHolders {
+		if data, isRead := c.readFromHolders(location); isRead {
+			return data, nil
+		}
+	}
+	data, err := c.readFromArchive(location)
+	if errors.Is(err, segment.ErrUnavailable) && !prefersHolders {
+		if data, isRead := c.readFromHolders(location); isRead {
+			return data, nil
+		}
+	}
+	return data, err
+}
+
+func (c *cursor) readFromArchive(location segment.FrameLocation) (data []byte, err error) {
 	height := location.FirstHeight
 	if c.store.Archive() == nil {
 		return nil, fmt.Errorf("height %d is %w: %w", height, ErrNoArchive, segment.ErrUnavailable)

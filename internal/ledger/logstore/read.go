@@ -68,9 +68,19 @@ func (s *Store) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) 
 }
 
 // ScanFrames is ReadFrames without an allocation for each frame: each may overwrite the previous one.
+// It asks no other member, so members can serve each other with it.
 func (s *Store) ScanFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return s.scanFrames(ctx, func() *cursor { return s.newCursor(ctx) }, firstHeight, lastHeight)
+}
+
+// ScanFrames is Store.ScanFrames with the holders as a further source.
+func (r Reader) ScanFrames(firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return r.store.scanFrames(r.ctx, r.newCursor, firstHeight, lastHeight)
+}
+
+func (s *Store) scanFrames(ctx context.Context, newCursor func() *cursor, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		reader := s.newCursor(ctx)
+		reader := newCursor()
 		defer reader.close()
 		for height := firstHeight; height <= lastHeight; {
 			current := s.view.Load()

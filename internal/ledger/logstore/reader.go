@@ -14,7 +14,7 @@ var ErrArchiveFailed = fmt.Errorf("%w", segment.ErrUnavailable)
 // ArchiveGate calls fetch, which waits for the archive. Its error fails the read.
 type ArchiveGate func(fetch func()) error
 
-// Reader reads a Store for one caller.
+// Reader reads a Store for one caller. It gets an evicted frame from the segment's holders if the archive fails.
 type Reader struct {
 	store *Store
 	ctx   context.Context
@@ -24,7 +24,9 @@ type Reader struct {
 // NewReader returns a Reader whose requests to the archive end with ctx, and pass through gate unless that is nil.
 func (s *Store) NewReader(ctx context.Context, gate ArchiveGate) Reader { return Reader{s, ctx, gate} }
 
-func (r Reader) newCursor() *cursor { return &cursor{store: r.store, ctx: r.ctx, gate: r.gate} }
+func (r Reader) newCursor() *cursor {
+	return &cursor{store: r.store, ctx: r.ctx, gate: r.gate, asksHolders: true}
+}
 
 func (s *Store) newBackgroundReader() Reader { return s.NewReader(context.Background(), nil) }
 

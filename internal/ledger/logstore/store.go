@@ -43,6 +43,8 @@ type Store struct {
 
 	view    atomic.Pointer[view]
 	archive atomic.Pointer[archiveSource]
+	// holders is nil until SetHolders.
+	holders atomic.Pointer[holderSources]
 	// assignment is nil until SetAssignment.
 	assignment   atomic.Pointer[Assignment]
 	verification verificationState
