@@ -165,10 +165,14 @@ func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, heigh
 		return start, err
 	}
 	start.position, start.firstTime = first.start, summary.Time
-	newest, err := r.findSnapshot(ctx, tip, snapshotQuery{index: tip.LogSize, minHeight: height}, func(snapshot *verifiedSnapshot) bool {
+	provesExpiry := func(snapshot *verifiedSnapshot) bool {
 		expiryTime, err := r.readExpiryTime(snapshot)
 		return err == nil && expiryTime >= start.firstTime
-	})
+	}
+	newest := r.config.Source.findCertifiedSnapshot(tip.LogSize, provesExpiry)
+	if newest == nil {
+		newest, err = r.findSnapshot(ctx, tip, snapshotQuery{index: tip.LogSize, minHeight: height}, provesExpiry)
+	}
 	if err != nil {
 		return start, err
 	}

@@ -108,7 +108,12 @@ func (r *Reader) verifySnapshot(ctx context.Context, tip *certificate.Header, mi
 	if err != nil {
 		return nil, err
 	}
-	entry, err := certificate.ParseEntry(encoded)
+	return newVerifiedSnapshot(encoded, digestIndex, data)
+}
+
+// newVerifiedSnapshot checks data against digestEntry, the authentic entry at digestIndex.
+func newVerifiedSnapshot(digestEntry []byte, digestIndex uint64, data []byte) (*verifiedSnapshot, error) {
+	entry, err := certificate.ParseEntry(digestEntry)
 	if err != nil || entry.Kind != certificate.EntrySnapshot || entry.Snapshot.Digest != state.HashSnapshot(data) {
 		return nil, fmt.Errorf("the snapshot of index %d: %w", digestIndex, errWrongSnapshot)
 	}

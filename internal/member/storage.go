@@ -100,7 +100,8 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	countUnarchived, m.archiver = archiver.CountUnarchived, archiver
 	m.group.Go(func() error { m.monitorArchive(); return nil })
 	m.runStorageTask("archive", factory, func() error {
-		return errors.Join(archiver.Synchronize(m.ctx), archiver.UploadSnapshots(m.ctx), m.deleteArchivedObjects(), archiver.Scrub(m.ctx, time.Now()))
+		return errors.Join(archiver.Synchronize(m.ctx), archiver.UploadSnapshots(m.ctx), archiver.UploadExpiryCertificate(m.ctx),
+			m.deleteArchivedObjects(), archiver.Scrub(m.ctx, time.Now()))
 	})
 	return nil
 }

@@ -50,6 +50,8 @@ type Archiver struct {
 	// probeOrdinal counts the turns of CheckReachability.
 	probeOrdinal atomic.Uint64
 	listing      listingSchedule
+	// certified is the last upload of UploadExpiryCertificate.
+	certified certifiedSnapshot
 	// nextLocalHeight is where the next page of checkLocalObjects starts.
 	nextLocalHeight uint64
 	// snapshotPassCount counts the calls of UploadSnapshots.
@@ -210,6 +212,7 @@ func (a *Archiver) forgetListing() {
 	a.listing.isComplete.Store(false)
 	clear(a.archived)
 	clear(a.archivedSnapshots)
+	a.certified = certifiedSnapshot{}
 	a.archivedCount.Store(0)
 }
 

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
@@ -138,7 +140,11 @@ func (a *Archiver) listExpiredObjects(ctx context.Context, bound deletionBound) 
 		}
 		objects = append(objects, expiredObject{getSnapshotObjectName(kept), kept.Time})
 	}
-	return objects, nil
+	certified, err := a.archive.listCertificates(ctx, bound.minIndex)
+	for _, kept := range certified {
+		objects = append(objects, expiredObject{path.Join(logstore.SnapshotsDirectory, kept.CertificateName()), kept.Time})
+	}
+	return objects, err
 }
 
 // forgetDeletedSegments drops what the archiver knows about the segments that the store has deleted.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path"
@@ -143,4 +144,23 @@ func TestLockedObjectDelaysNoOtherDeletion(t *testing.T) {
 	lockedName.Store("")
 	require.NoError(t, archiver.DeleteExpired(t.Context(), time.Now(), 0))
 	f.requireObjects(sealed[4:]...)
+}
+
+func TestCertificateOfTheNewestSnapshotFollowsADeletion(t *testing.T) {
+	t.Parallel()
+	f, archiver, _ := newDeletionFixture(t, func(string) int { return 0 })
+	kept, ctx := f.keepSnapshot(f.Tip.LogSize-1), t.Context()
+	require.NoError(t, archiver.UploadExpiryCertificate(ctx))
+	name := path.Join(logstore.SnapshotsDirectory, kept.CertificateName())
+	object := require.Value(f.archive.client.Client.GetObject(ctx, f.archive.bucket, f.archive.prefix+name, minio.GetObjectOptions{}))
+	defer object.Close()
+	proof := require.Value(certificate.ParseCertificate(require.Value(io.ReadAll(object))))
+	require.NoError(t, certificate.NewVerifier(f.Council).Verify(proof))
+	require.Equal(t, "the certified index", proof.Index, kept.DigestIndex)
+
+	f.appendDays(4, 100)
+	sealed := f.store.ListSealed()
+	f.deleteLocallyBefore(sealed[len(sealed)-1])
+	require.NoError(t, archiver.DeleteExpired(ctx, time.Now(), 0))
+	require.Equal(t, "whether the certificate outlasts its snapshot", slices.Contains(f.listObjectNames(), name), false)
 }

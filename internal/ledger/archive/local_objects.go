@@ -66,5 +66,7 @@ func (a *Archiver) skipPossiblyDeleted(sealed []logstore.SealedSegment) []logsto
 
 // isPossiblyDeleted reports whether the council may have deleted data of blockTime without this machine's knowledge.
 func (a *Archiver) isPossiblyDeleted(blockTime time.Time) bool {
-	return a.IsCurrent != nil && !a.IsCurrent() && a.readClock().Sub(blockTime) > state.MinRetentionDays*24*time.Hour
+	return !a.isCurrent() && a.readClock().Sub(blockTime) > state.MinRetentionDays*24*time.Hour
 }
+
+func (a *Archiver) isCurrent() bool { return a.IsCurrent == nil || a.IsCurrent() }

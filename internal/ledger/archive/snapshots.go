@@ -10,6 +10,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 
@@ -105,4 +106,54 @@ func (a *Archiver) UploadSnapshots(ctx context.Context) error {
 		a.archivedSnapshots[kept.DigestIndex] = true
 	}
 	return nil
+}
+
+// certifiedSnapshot identifies the certificate of a snapshot's digest entry.
+type certifiedSnapshot struct {
+	kept           logstore.KeptSnapshot
+	membershipHash segment.Hash
+}
+
+// UploadExpiryCertificate uploads the certificate of the newest snapshot, if the store has deleted entries and that snapshot's digest
+// entry is in no sealed segment. A copy of the archive cannot prove its start otherwise. A membership change makes it upload another.
+// It must not run concurrently with Synchronize.
+func (a *Archiver) UploadExpiryCertificate(ctx context.Context) error {
+	snapshots, sealed, tip := a.store.ListSnapshots(), a.store.ListSealed(), a.store.Tip().Header
+	if a.config.IsReadOnly || !a.isCurrent() || a.store.GetStart().BlockCount == 0 || len(snapshots) == 0 || len(sealed) == 0 {
+		return nil
+	}
+	current := certifiedSnapshot{snapshots[len(snapshots)-1], tip.MembershipHash}
+	if current == a.certified || current.kept.DigestIndex < sealed[len(sealed)-1].End.LogSize {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
+	defer cancel()
+	proof, err := a.store.NewReader(ctx, nil).Prove(current.kept.DigestIndex)
+	if err == nil {
+		data := proof.Encode()
+		err = a.archive.putObject(ctx, path.Join(logstore.SnapshotsDirectory, current.kept.CertificateName()), bytes.NewReader(data), int64(len(data)), true)
+	}
+	if err != nil {
+		return fmt.Errorf("upload the certificate of the snapshot %s: %w", current.kept.FileName(), err)
+	}
+	a.certified = current
+	return nil
+}
+
+// listCertificates returns the snapshots before endIndex that have a certificate in the archive.
+func (a *Archive) listCertificates(ctx context.Context, endIndex uint64) (snapshots logstore.KeptSnapshots, _ error) {
+	for info, err := range a.listKeys(ctx, logstore.SnapshotsDirectory+"/", "", maxListedCount) {
+		if err != nil {
+			return nil, err
+		}
+		name, isCertificate := strings.CutSuffix(path.Base(info.Key), logstore.CertificateExtension)
+		kept, isSnapshot := logstore.ParseSnapshotName(name)
+		if isSnapshot && kept.DigestIndex >= endIndex {
+			break
+		}
+		if isSnapshot && isCertificate {
+			snapshots = append(snapshots, kept)
+		}
+	}
+	return snapshots, nil
 }

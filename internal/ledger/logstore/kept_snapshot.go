@@ -24,6 +24,8 @@ const (
 	// SnapshotsDirectory holds the kept snapshots, in a store and in an archive.
 	SnapshotsDirectory = "snapshots"
 	snapshotNameFormat = "%012d-%d-%s.snapshot"
+	// CertificateExtension ends a KeptSnapshot.CertificateName.
+	CertificateExtension = ".certificate"
 
 	// A store keeps one snapshot for every 1 << snapshotIntervalBits segments, and for every snapshotIntervalDuration.
 	snapshotIntervalBits     = 1
@@ -43,6 +45,9 @@ type KeptSnapshot struct {
 func (k KeptSnapshot) FileName() string {
 	return fmt.Sprintf(snapshotNameFormat, k.DigestIndex, k.Time, k.Digest)
 }
+
+// CertificateName returns the name under which an archive has the certificate of the digest entry, until it has that entry's segment.
+func (k KeptSnapshot) CertificateName() string { return k.FileName() + CertificateExtension }
 
 // ParseSnapshotName is the inverse of KeptSnapshot.FileName.
 func ParseSnapshotName(name string) (kept KeptSnapshot, ok bool) {
