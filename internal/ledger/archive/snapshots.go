@@ -142,7 +142,7 @@ func (a *Archiver) UploadExpiryCertificate(ctx context.Context) error {
 
 // listCertificates returns the snapshots before endIndex that have a certificate in the archive.
 func (a *Archive) listCertificates(ctx context.Context, endIndex uint64) (snapshots logstore.KeptSnapshots, _ error) {
-	for info, err := range a.listKeys(ctx, logstore.SnapshotsDirectory+"/", "", maxListedCount) {
+	for info, err := range a.listKeys(ctx, logstore.SnapshotsDirectory+"/", "0", maxListedCount) {
 		if err != nil {
 			return nil, err
 		}
