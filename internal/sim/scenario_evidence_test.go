@@ -153,11 +153,12 @@ func TestSplitVotesAreLoggedDuringTheSignersFlood(t *testing.T) {
 		e.sendVotes(honest, decoys...)
 	}
 	fillBacklog(wire.MaxStatementCount)
-	height := e.checker.getTip().Height
+	const age = 40 // no relay forwards a vote that old
+	height := e.checker.getTip().Height - age
 	for step := range 30 {
 		e.runFor(50 * time.Millisecond)
 		fillBacklog(16)
-		for ; height < e.checker.getTip().Height; height++ {
+		for ; height < e.checker.getTip().Height-age; height++ {
 			e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
 		}
 		if step == 20 {
@@ -165,22 +166,5 @@ func TestSplitVotesAreLoggedDuringTheSignersFlood(t *testing.T) {
 			e.sendVotes(e.halves[0], e.signCommitVote(height-1, 0))
 		}
 	}
-	e.requireConviction()
-}
-
-// Each forged vote renews the member's penalty, and its conflicting votes follow them on the same connection.
-func TestSplitVotesAreLoggedBehindTheSignersForgeries(t *testing.T) {
-	e := startEquivocation(t, 7)
-	honest := slices.Concat(e.halves[0], e.halves[1])
-	for range 1000 {
-		forged := e.signCommitVote(e.checker.getTip().Height, 0)
-		forged.Height, forged.Signer = forged.Height+10, 1
-		e.sendVotes(honest, forged)
-		e.runFor(time.Millisecond)
-	}
-	e.require(honest[0].process.replica.IsIgnoring(e.byzantine.id), "a penalty")
-	height := e.checker.getTip().Height
-	e.sendVotes(e.halves[0], e.signCommitVote(height, 0))
-	e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
 	e.requireConviction()
 }

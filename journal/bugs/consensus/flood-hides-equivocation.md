@@ -8,6 +8,6 @@ A model that tested the release found it. A member sent decoys, and then hundred
 | A full backlog refused a vote of the current view like a decoy for a distant one. | Such votes overflow, and the latest other statements are still compared. | `TestSplitVotesAreLoggedDuringTheSignersFlood`, `TestPairAtOneMemberIsFoundDespiteFullBacklog` |
 | Votes from bundles were queued without a bound, and expired before their turn. | They overflow too. | `TestSplitPairIsFoundAmongFalseVotesForEveryRound` |
 | False votes in an honest relay's bundles used up the limit for its gossip. | The two have separate limits. | `TestForwardedVotesDoNotUseUpTheGossipOfTheirRelay` |
-| The reader paused for 1 s after every frame of an ignored peer, so its votes waited behind thousands of forgeries. | It pauses at most once in 9 s. | `TestSplitVotesAreLoggedBehindTheSignersForgeries` |
+| The reader paused for 1 s after every frame of an ignored peer, so its votes waited behind thousands of forgeries. | It pauses at most once in 9 s. | `TestFramesOfAnIgnoredPeerAreStillRead`, and the test of `incident`, which then passed 20 of 20 runs |
 
 [The design](../../evidence-under-floods.md) has the options and what remains.
