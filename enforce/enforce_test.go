@@ -29,7 +29,12 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Helper()
-	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+	runWithFixtureUnder(t, certificate.LatestRules, test)
+}
+
+func runWithFixtureUnder(t *testing.T, rules certificate.RulesVersion, test func(*testing.T, *fixture)) {
+	t.Helper()
+	apitest.RunWithRules(t, 4, rules, func(t *testing.T, council *apitest.Council) {
 		f := &fixture{Council: council, t: t, client: council.Connect(client.Options{}), pinPath: filepath.Join(t.TempDir(), "council.json")}
 		f.updatePin()
 		f.guard = f.newGuard(client.Options{})

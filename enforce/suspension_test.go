@@ -49,9 +49,10 @@ func TestSuspensionOfAllHostsAgesAnApproval(t *testing.T) {
 		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
 		require.Equal(t, "log size", f.LogSize(), logSize)
 
-		// The approval is unused, and the council itself still accepts it.
+		// The council itself denies it to a device whose clock has missed the suspension.
 		f.guard = f.newGuard(client.Options{Clock: func() time.Time { return time.Now().Add(-suspension) }})
-		require.NoError(t, f.redeem(approval))
+		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
+		require.Equal(t, "log size", f.LogSize(), logSize+1)
 	})
 }
 
@@ -78,8 +79,9 @@ func TestApprovalFromAfterASuspensionIsUsable(t *testing.T) {
 	})
 }
 
+// From rules version 6, the council denies this request.
 func TestLaterUseWindowEndsByTheWallClocksAfterASuspension(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixtureUnder(t, certificate.Rules5, func(t *testing.T, f *fixture) {
 		f.suspendHosts()
 		f.client = f.Connect(client.Options{})
 		request := apitest.NewOpening(20)

@@ -35,6 +35,12 @@ func (c *Core) HasBase() bool {
 // Voting on the base again is not progress: a mute leader can do that much.
 func (c *Core) HasViewCommitted() bool { return c.view.hasCommitted }
 
+// HasCommittedEarlierBlocks reports that every block that was certified before this process started is
+// committed. In a view that the process has resumed, that holds only from its fence on.
+func (c *Core) HasCommittedEarlierBlocks() bool {
+	return c.view.hasCommitted && c.fence.height <= c.tree.root.block.Height
+}
+
 // Tip returns the header of the last committed block.
 func (c *Core) Tip() *certificate.Header { return &c.tree.root.block.Header }
 

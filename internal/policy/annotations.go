@@ -64,7 +64,7 @@ type obligations struct {
 	attempts                       uint8
 }
 
-// hasObligations reports whether an approval under the permit has a limit or an effect.
+// hasObligations reports whether the permit has one of the limits or effects from before Rules5. See rule.isRestriction.
 func (o *obligations) hasObligations() bool {
 	return o.validitySeconds > 0 || o.reviewSeconds > 0 || len(o.requirements) > 0 || o.quota.limit > 0 || o.operation != 0
 }

@@ -38,8 +38,11 @@ var mixedPolarity = polarity{true, true}
 func (p polarity) negate() polarity { return polarity{p.trueLoosens, p.falseLoosens} }
 
 // getPolarity returns that of a condition of r. A permit with obligations both grants and restricts.
-func (r *rule) getPolarity(condition ast.ConditionType) polarity {
-	whenPolarity := polarity{falseLoosens: r.isForbid || r.hasObligations(), trueLoosens: !r.isForbid}
+func (s *Set) getPolarity(r *rule, condition ast.ConditionType) polarity {
+	whenPolarity := polarity{falseLoosens: r.isRestriction, trueLoosens: !r.isForbid}
+	if s.rulesVersion < certificate.Rules6 {
+		whenPolarity.falseLoosens = r.isForbid || r.hasObligations()
+	}
 	if condition.Condition == ast.ConditionUnless {
 		return whenPolarity.negate()
 	}
@@ -50,7 +53,7 @@ func (r *rule) getPolarity(condition ast.ConditionType) polarity {
 func (s *Set) addTypeGuards(r *rule) []ast.ConditionType {
 	guarded := slices.Clone(r.bodies)
 	for i, condition := range r.bodies {
-		guarded[i].Body = s.guardExpression(r, condition.Body, r.getPolarity(condition))
+		guarded[i].Body = s.guardExpression(r, condition.Body, s.getPolarity(r, condition))
 	}
 	return guarded
 }

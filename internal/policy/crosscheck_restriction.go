@@ -12,7 +12,7 @@ import (
 )
 
 // mayRestrict reports whether a test in r that never holds can make a decision less strict.
-// That is so in a forbid, in a permit with obligations, and in a permit with a negation.
+// That is so in a restriction, and in a permit with a negation.
 func (r *rule) mayRestrict() bool {
 	hasNegation := slices.ContainsFunc(r.bodies, func(condition ast.ConditionType) bool { return condition.Condition == ast.ConditionUnless })
 	inspectConditions(&ast.Policy{Conditions: r.bodies}, func(node ast.IsNode) bool {
@@ -22,7 +22,7 @@ func (r *rule) mayRestrict() bool {
 		}
 		return !hasNegation
 	})
-	return r.isForbid || r.hasObligations() || hasNegation
+	return r.isRestriction || hasNegation
 }
 
 // restrictsRole reports whether a policy that may restrict tests role.

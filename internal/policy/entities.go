@@ -48,6 +48,9 @@ type Principal struct {
 	Name       string
 	Roles      []string
 	Attributes certificate.Context
+	// AtEachTime is nil unless the principal's roles differ between the candidates for the true time. It then has
+	// the principal at each of the TimeCount candidates, and Roles only what they have in common.
+	AtEachTime []*Principal
 
 	attributes sharedAttributes
 }

@@ -105,6 +105,9 @@ func (s *Set) Evaluate(request Request) Result {
 	if request.LaterPrincipal != nil {
 		return s.evaluateForBothPrincipals(request)
 	}
+	if request.hasUncertainRoles() {
+		return s.evaluateForRolesAtEachTime(request)
+	}
 	e := startEvaluation(request)
 	defer e.release()
 	s.findCandidates(e)
@@ -114,7 +117,7 @@ func (s *Set) Evaluate(request Request) Result {
 // EvaluateForAnyTime is Evaluate, unless a policy whose scope matches request may read the
 // request's time. Apart from freezes, the result then holds for every request.Time.
 func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
-	if request.LaterPrincipal != nil {
+	if request.LaterPrincipal != nil || request.hasUncertainRoles() {
 		return result, false
 	}
 	e := startEvaluation(request)

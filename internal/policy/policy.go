@@ -80,6 +80,8 @@ type rule struct {
 	// hasExactAction means that the scope is `action == A`.
 	hasExactAction bool
 	obligations
+	// isRestriction reports that a request can be worse off for satisfying the rule. See Set.markRestrictions.
+	isRestriction bool
 
 	// conditions is the policy as an unscoped permit, or nil if it has none.
 	conditions *cedar.Policy
@@ -160,6 +162,10 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 			set.refuseInstallation(id, checkExtensionLiterals(tree))
 		}
 	}
+	set.markRestrictions()
+	for _, r := range set.rules {
+		set.compileForCedar(r)
+	}
 	set.warnings = append(set.warnings, set.listFreezeWarnings()...)
 	set.hasRequesterInUse = rules >= certificate.Rules4 && slices.ContainsFunc(set.rules, func(r *rule) bool { return r.readsRequester })
 	return set, nil
@@ -233,13 +239,6 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		slices.Sort(compiled.contextFields)
 		compiled.contextFields = slices.Compact(compiled.contextFields)
 		compiled.plainWork = compiled.estimatePlainWork()
-		unscoped := ast.Permit()
-		unscoped.Conditions = policy.Conditions
-		if s.rulesVersion >= certificate.Rules5 && (compiled.wholeContext || len(compiled.contextFields) > 0) {
-			unscoped.Conditions = s.addTypeGuards(compiled)
-			compiled.recordKeyReads()
-		}
-		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 	}
 	s.rules = append(s.rules, compiled)
 	s.indexByAction(compiled, policy.Action)
@@ -251,6 +250,20 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		s.reviewForbids = append(s.reviewForbids, compiled)
 	}
 	return nil
+}
+
+// compileForCedar sets r.conditions. Their type guards depend on the other rules, so it follows markRestrictions.
+func (s *Set) compileForCedar(r *rule) {
+	if len(r.bodies) == 0 {
+		return
+	}
+	unscoped := ast.Permit()
+	unscoped.Conditions = r.bodies
+	if s.rulesVersion >= certificate.Rules5 && (r.wholeContext || len(r.contextFields) > 0) {
+		unscoped.Conditions = s.addTypeGuards(r)
+		r.recordKeyReads()
+	}
+	r.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 }
 
 // mayForbidBreakGlassUse reports whether r is a forbid that is probably written for the requesters of break-glass.

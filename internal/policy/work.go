@@ -40,6 +40,9 @@ func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 	if request.LaterPrincipal != nil {
 		return s.estimateForBothPrincipals(request, limit)
 	}
+	if request.hasUncertainRoles() {
+		return s.estimateForRolesAtEachTime(request, limit)
+	}
 	e := startEvaluation(request)
 	defer e.release()
 	return s.estimateCandidates(e, s.findCandidates(e), limit, false)
@@ -49,6 +52,9 @@ func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 func (s *Set) BoundWork(request Request, limit time.Duration, isSmall func(Work) bool) Work {
 	if request.LaterPrincipal != nil {
 		return s.estimateForBothPrincipals(request, limit)
+	}
+	if request.hasUncertainRoles() {
+		return s.estimateForRolesAtEachTime(request, limit)
 	}
 	e := startEvaluation(request)
 	defer e.release()

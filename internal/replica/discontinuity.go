@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
@@ -11,6 +12,11 @@ import (
 
 var errTimeDiscontinuity = fmt.Errorf("%w: it does not know the length of the last outage, so it cannot check an approval's age yet", ErrNotReady)
 
+var errTimeStep = fmt.Errorf("%w: its wall clock has just stepped forward, so it cannot check an approval's age or a review's deadline yet", ErrNotReady)
+
+// timeStepTimeout is how long a member waits for a quorum to log a step of its wall clock. It covers the gap between two statements.
+const timeStepTimeout = 10 * time.Second
+
 // mayRedeem reports whether this member knows the age of every approval that the log would accept.
 // Before certificate.Rules5 no statement could end a discontinuity of all members, so it delays nothing.
 func (r *Replica) mayRedeem() bool {
@@ -18,20 +24,36 @@ func (r *Replica) mayRedeem() bool {
 	return !r.clock.HasDiscontinuity(r.reading, directory.Time()) || directory.Rules() < certificate.Rules5
 }
 
-// checkRedemption refuses a redemption for which this member would not vote.
+// awaitsTimeStep reports whether the wall clock has just stepped forward, as after a suspension, and decisions do not allow for that yet.
+func (r *Replica) awaitsTimeStep() bool {
+	directory, memberClock := r.machine.Directory(), r.clock
+	memberClock.RecordStep(r.reading)
+	isRecent := memberClock.CouncilTime(r.reading).Sub(memberClock.GetStepTime()) < timeStepTimeout
+	return isRecent && directory.HasUnloggedTimeStep(r.reading.Wall.Sub(memberClock.FollowLog(r.reading, directory.Time())))
+}
+
+// checkRedemption refuses a redemption for which this member would not vote, and a redemption or an approving review that may be too late.
 func (r *Replica) checkRedemption(input *state.Input) error {
-	if request := input.Request(); request != nil && request.Kind == certificate.RequestRedeem && !r.mayRedeem() {
+	request := input.Request()
+	if request == nil {
+		return nil
+	}
+	isRedemption := request.Kind == certificate.RequestRedeem
+	if isRedemption && !r.mayRedeem() {
 		return errTimeDiscontinuity
+	}
+	if (isRedemption || request.Kind == certificate.RequestReview && request.Approve) && r.awaitsTimeStep() {
+		return errTimeStep
 	}
 	return nil
 }
 
-// trackDiscontinuity ignores the commits of earlier views, since later blocks from before the outage may follow them.
+// trackDiscontinuity ignores a commit that more blocks from before the outage may follow.
 func (r *Replica) trackDiscontinuity(commit *consensus.Commit) {
 	if commit.Blocks[0].Height == 1 { // a genesis can be dated in the future
 		r.clock.CloseDiscontinuity()
 	}
-	if r.core.HasViewCommitted() {
+	if r.core.HasCommittedEarlierBlocks() {
 		r.clock.ObserveCommit(r.reading, r.core.Tip().LogSize, r.machine.Directory().GetDiscontinuityIndex())
 	}
 }

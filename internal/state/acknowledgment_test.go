@@ -118,3 +118,18 @@ func TestEarlierRulesNeedNoAcknowledgment(t *testing.T) {
 		t.Errorf("Check returned %v and the term is %v, expected a refusal, no entry and no term", err, used.Decision.Acknowledgment)
 	}
 }
+
+func TestFleetWithCostlyForbidsIsAcknowledgedByAnAdministratorOrAnAuditor(t *testing.T) {
+	forbids := strings.Repeat(`forbid (principal, action == Action::"approval.review", resource) when { principal has maintains && principal.maintains.contains(resource.path) };`, 6) +
+		`forbid (principal == Principal::"admin-1", action == Action::"approval.review", resource);`
+	changes := certificate.ChangeSet{setPolicy(acknowledgmentPolicy + forbids), putPrincipal("audit", "auditor")}
+	runUnderRules5And6(t, changes, func(h *harness, choose func(_, _ certificate.Reason) certificate.Reason) {
+		const policyError = certificate.ReasonPolicyError
+		for _, acknowledger := range []string{"admin-0", "audit"} {
+			used := h.submit("dee", markBreakGlass(newFleet("push", listUnits(2000)...)), certificate.ReasonBreakGlass)
+			h.submit("boss", newAcknowledgment(used), policyError)
+			h.submit("admin-1", newAcknowledgment(used), choose(policyError, certificate.ReasonForbidden))
+			h.submit(acknowledger, newAcknowledgment(used), choose(policyError, permitted))
+		}
+	})
+}

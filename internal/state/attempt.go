@@ -19,7 +19,7 @@ import (
 // Decision.Attempts times. That state is in Directory.uses. Losing an open attempt therefore loses a report, and permits nothing.
 
 const (
-	// maxOpenAttemptCount bounds the attempts without a result. Beyond it the oldest is dropped.
+	// maxOpenAttemptCount bounds the attempts without a result. Beyond it, Rules5 drops the oldest, and Rules6 uses Directory.overflowAttempts.
 	maxOpenAttemptCount = 1 << 19
 	// attemptWork is that of hashing, writing and removing one open attempt.
 	attemptWork = 5 * time.Microsecond
@@ -146,13 +146,33 @@ func (d *Directory) opensAttempt(request *certificate.Request) bool {
 }
 
 // addOpenAttempt records the redemption at e.logSize.
-func (e *executor) addOpenAttempt(approvalIndex uint64, hash certificate.Hash) {
-	e.openAttempts.add(openAttempt{e.logSize, approvalIndex, e.time.Add(certificate.ResultPeriod), hash})
+func (e *executor) addOpenAttempt(redeemer string, approvalIndex uint64, hash certificate.Hash) {
+	attempt := openAttempt{e.logSize, approvalIndex, e.time.Add(certificate.ResultPeriod), hash}
+	if e.Rules() >= certificate.Rules6 && e.openAttempts.countRows() == maxOpenAttemptCount {
+		e.addOverflowAttempt(redeemer, attempt)
+	} else {
+		e.openAttempts.add(attempt)
+	}
+}
+
+func (d *Directory) findOpenAttempt(redeemer string, redemptionIndex uint64) (attempt openAttempt, ok bool) {
+	if attempt, ok = d.openAttempts.find(redemptionIndex, d.time); ok {
+		return attempt, true
+	}
+	found, ok := d.overflowAttempts.get(makeOverflowKey(redeemer, redemptionIndex), d.time)
+	return found.value, ok
+}
+
+func (e *executor) removeOpenAttempt(redeemer string, redemptionIndex uint64) {
+	e.openAttempts.remove(redemptionIndex)
+	if e.overflowAttempts.countRows() > 0 {
+		e.overflowAttempts.remove(makeOverflowKey(redeemer, redemptionIndex))
+	}
 }
 
 // startAttempt opens the attempt of the accepted redemption request, and returns the number of attempts that may follow it.
 func (e *executor) startAttempt(request *certificate.Request, cited *citedApproval) (attemptsLeft uint8) {
-	e.addOpenAttempt(cited.index, hashRequestAttempt(request, cited.request.Action, cited.resource, cited.request.BreakGlass))
+	e.addOpenAttempt(request.Principal, cited.index, hashRequestAttempt(request, cited.request.Action, cited.resource, cited.request.BreakGlass))
 	if cited.attempts <= 1 {
 		return 0
 	}
@@ -176,7 +196,7 @@ func (d *Directory) findRetriableUse(request *certificate.Request) (key string, 
 // decideResult gives no detail in a denial, since any principal can send a result.
 func (e *executor) decideResult(request *certificate.Request) certificate.Decision {
 	report := request.Report
-	attempt, ok := e.openAttempts.find(report.RedemptionIndex, e.time)
+	attempt, ok := e.findOpenAttempt(request.Principal, report.RedemptionIndex)
 	if !ok {
 		return deny(certificate.ReasonNoOpenAttempt)
 	}
@@ -197,7 +217,7 @@ func (e *executor) decideResult(request *certificate.Request) certificate.Decisi
 
 // applyResult follows an accepted result that leaves attemptsLeft attempts.
 func (e *executor) applyResult(request *certificate.Request, attemptsLeft uint8) error {
-	e.openAttempts.remove(request.Report.RedemptionIndex)
+	e.removeOpenAttempt(request.Principal, request.Report.RedemptionIndex)
 	key, found, ok := e.findRetriableUse(request)
 	if ok {
 		e.uses.put(key, use{index: found.value.index, attemptsLeft: attemptsLeft, hasFailed: attemptsLeft > 0}, found.expiry)
@@ -211,7 +231,7 @@ func (e *executor) applyResult(request *certificate.Request, attemptsLeft uint8)
 func (e *executor) replayAttempt(summary *certificate.EntrySummary, approvalIndex uint64) (ok bool) {
 	attempt, _, ok := summary.PeekAttempt()
 	if ok {
-		e.addOpenAttempt(approvalIndex, hashAttempt(&attempt))
+		e.addOpenAttempt(string(attempt.Redeemer), approvalIndex, hashAttempt(&attempt))
 	}
 	return ok
 }
@@ -232,7 +252,7 @@ func (e *executor) replayResult(summary *certificate.EntrySummary) bool {
 			return false
 		}
 	}
-	e.openAttempts.remove(report.RedemptionIndex)
+	e.removeOpenAttempt(string(attempt.Redeemer), report.RedemptionIndex)
 	return true
 }
 

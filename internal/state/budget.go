@@ -79,7 +79,8 @@ func (d *Directory) hasCapacityForPending(input *Input, changeSize int) bool {
 		}
 	}
 	for _, found := range d.pending.scan(input.request.Principal + " ") {
-		if d.getChargedPool(getPendingPool(found.value.Request)) == charged {
+		isExpired := d.Rules() >= certificate.Rules6 && d.time >= found.expiry // its entry may be blocks away
+		if d.getChargedPool(getPendingPool(found.value.Request)) == charged && !isExpired {
 			own = usage{own.count + 1, own.size + found.value.getSize()}
 		}
 	}

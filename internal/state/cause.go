@@ -70,7 +70,7 @@ func (d *Directory) ExplainAction(request *certificate.Request) Cause {
 
 // explainUncountedReview returns why review of pending does not count now.
 func (d *Directory) explainUncountedReview(pending *Pending, review Review, isEligible bool) Cause {
-	reviewer, denial := d.checkSigner(review.Principal, review.KeyID)
+	reviewer, denial := d.checkReviewSigner(pending, review)
 	if denial != 0 {
 		return Cause{Reason: denial}
 	}
@@ -90,7 +90,7 @@ func (d *Directory) explainUncountedReview(pending *Pending, review Review, isEl
 func (d *Directory) ExplainBlockedUse(approval *certificate.Entry, index uint64) (cause Cause, isWhole bool, isBlocked []bool) {
 	request := approval.Request
 	denial, isWhole := d.CheckRedeemable(approval, index, "")
-	if denial.Reason == certificate.ReasonApprovalExpired && index < d.discontinuityIndex { // no time in the log shows this expiry
+	if denial.Reason == certificate.ReasonApprovalExpired && (index < d.discontinuityIndex || d.time < approval.ExpiresAt()) { // no time in the log shows this expiry
 		return Cause{Reason: denial.Reason}, true, nil
 	}
 	switch denial.Reason {

@@ -95,7 +95,7 @@ func (d *Directory) newActionRequest(principal *Principal, request *certificate.
 }
 
 func (e *executor) decideAction(principal *Principal, input *Input) certificate.Decision {
-	if denial := e.checkSignerAtWindowStart(principal, &input.request); denial != 0 {
+	if denial := e.checkSignerAtWindowStart(principal, input.request.KeyID, &input.request); denial != 0 {
 		return deny(denial)
 	}
 	result := e.evaluateAction(principal, input)
@@ -120,6 +120,9 @@ func (e *executor) concludeAction(request *certificate.Request, result *verdict)
 	decision := certificate.Decision{
 		Outcome: certificate.OutcomeApproved, Reason: result.Reason, PolicyIDs: result.PolicyIDs, Attempts: result.Attempts,
 		ValiditySeconds: e.addWaitSeconds(request, policy.MinSeconds(result.ValiditySeconds, request.ValiditySeconds)),
+	}
+	if e.hasEmptyWindow(request, decision.ValiditySeconds) {
+		return certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonPolicyError, PolicyIDs: result.PolicyIDs}
 	}
 	if e.needsAcknowledgment(request) {
 		decision.Acknowledgment = newAcknowledgmentTerm(result)

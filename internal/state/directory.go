@@ -38,6 +38,8 @@ type Directory struct {
 	recentApprovals recentApprovals
 	singleUses      singleUses
 	openAttempts    openAttempts
+	// overflowAttempts holds, by makeOverflowKey, the open attempts for which openAttempts had no room.
+	overflowAttempts table[openAttempt]
 
 	uploads table[[]byte]                  // by makeUploadKey
 	uses    table[use]                     // by citedApproval.useKey, until the approval expires
@@ -46,7 +48,7 @@ type Directory struct {
 	freezes table[freeze]                  // by resource
 	// unacknowledged holds, by size and makePendingKey, the uses of break-glass that can still be acknowledged.
 	unacknowledged [len(unacknowledgedLimits)]table[BreakGlassUse]
-	// proposers holds, by administrator, the time until which their governance requests are charged.
+	// proposers holds, by getChargedName, the time until which its governance requests are charged.
 	proposers table[struct{}]
 	// changed holds, by the keys of listSubjects, the index of the last governance change.
 	changed table[uint64]
@@ -56,6 +58,7 @@ type Directory struct {
 	// now was suspended or revoked. A row outlives every earlier approval.
 	keyDeactivations table[uint64]
 	// pendingRevocations holds, by makeKeyRowKey, the index of the proposal to revoke a key, or severalRevocations, until the last deadline.
+	// From Rules6 that key is followed by the index, so that each proposal has a row.
 	pendingRevocations table[uint64]
 	// unnamedApprovers holds, by citedApproval.wholeKey, the approvers for whom the decision had no room, until the approval expires.
 	unnamedApprovers table[[]string]
@@ -84,6 +87,7 @@ type Directory struct {
 	timeLagReports table[timeLag]
 	timeLag        timeLag
 	timeLead       time.Duration
+	timeStep       timeStep
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

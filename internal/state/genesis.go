@@ -77,7 +77,7 @@ func buildGenesisRegistry(encoded []byte, now certificate.Timestamp) (*registry,
 // hasAdministrator reports whether a principal can govern now or, by a start of a period, later.
 func (r *registry) hasAdministrator() bool {
 	for principal := range r.transitions.iterateFrom("") {
-		if principal.MayHoldRole(certificate.RoleAdministrator) {
+		if r.mayHoldRole(principal, certificate.RoleAdministrator) {
 			return true
 		}
 	}

@@ -28,7 +28,7 @@ const (
 	governanceChargePerByte = 10 * time.Microsecond
 	maxGovernanceCharge     = 20 * time.Second
 	// maxGovernanceSizePerBlock keeps a burst within that charge from stalling one
-	// block. It applies to each administrator, and the last governance request may exceed it.
+	// block. It applies to each getChargedName, and the last governance request may exceed it.
 	maxGovernanceSizePerBlock = 8 << 10
 )
 
@@ -213,7 +213,11 @@ func (e *executor) applyChanges(encoded []byte) error {
 	// The first epoch's leaders follow from the order, which must therefore be the same throughout an epoch.
 	e.layer.seals = e.layer.seals || !slices.Equal(e.registry.leaderOrder, e.checked.registry.leaderOrder)
 	e.switchesRules = e.switchesRules || e.checked.switchesRules
+	previous := e.registry
 	e.installRegistry(e.checked)
+	if e.Rules() >= certificate.Rules6 {
+		e.markChanged(listCheckedSubjects(e.checked.changes)...)
+	}
 	if !e.checked.onlySuspends {
 		e.scheduleRecheck()
 	}
@@ -221,7 +225,7 @@ func (e *executor) applyChanges(encoded []byte) error {
 		e.members = e.members.withMembership(next, e.time)
 		e.layer.nextMembership, e.layer.seals = next, true
 	}
-	return e.suspendKeysPendingRevocation(e.checked.changes)
+	return cmp.Or(e.suspendKeysPendingRevocation(e.checked.changes), e.suspendRestoredKeys(previous, e.checked.changes))
 }
 
 // isChecked reports whether e.checked is the result of encoded for the next entry.
@@ -244,25 +248,34 @@ func (e *executor) applyPendingGovernance(pending *Pending) (err error) {
 	return e.suspendKeysPendingRevocation(changes)
 }
 
-// findGovernanceCharge returns the time until which proposer is charged, and
-// whether they may make another governance request now.
-func (d *Directory) findGovernanceCharge(proposer string) (until certificate.Timestamp, mayRequest bool) {
-	charge, _ := d.proposers.get(proposer, d.time)
+// getChargedName returns who is charged for the governance request. From Rules6 that is its
+// key, or a stolen one, even a passkey, could keep its owner from suspending it with another.
+func (d *Directory) getChargedName(request *certificate.Request) string {
+	if d.Rules() >= certificate.Rules6 {
+		return makeKeyRowKey(request.Principal, request.KeyID)
+	}
+	return request.Principal
+}
+
+// findGovernanceCharge returns the time until which the signer of request is charged, and
+// whether it may make another governance request now.
+func (d *Directory) findGovernanceCharge(request *certificate.Request) (until certificate.Timestamp, mayRequest bool) {
+	charge, _ := d.proposers.get(d.getChargedName(request), d.time)
 	return max(charge.expiry, d.time), charge.expiry < d.time.Add(maxGovernanceCharge)
 }
 
 // chargeGovernance runs for every governance request, whatever its outcome.
 func (e *executor) chargeGovernance(request *certificate.Request) {
 	_, denial := e.checkSigner(request.Principal, request.KeyID)
-	if until, mayRequest := e.findGovernanceCharge(request.Principal); mayRequest && denial == 0 {
+	if until, mayRequest := e.findGovernanceCharge(request); mayRequest && denial == 0 {
 		size := getChangeSetSize(request)
-		e.proposers.put(request.Principal, struct{}{}, until.Add(governanceCharge+time.Duration(size)*governanceChargePerByte))
+		e.proposers.put(e.getChargedName(request), struct{}{}, until.Add(governanceCharge+time.Duration(size)*governanceChargePerByte))
 	}
 }
 
 func (e *executor) decideGovernance(input *Input) certificate.Decision {
-	proposer := input.request.Principal
-	if _, mayRequest := e.findGovernanceCharge(proposer); !mayRequest || e.governanceSizes[proposer] >= maxGovernanceSizePerBlock {
+	proposer, chargedName := input.request.Principal, e.getChargedName(&input.request)
+	if _, mayRequest := e.findGovernanceCharge(&input.request); !mayRequest || e.governanceSizes[chargedName] >= maxGovernanceSizePerBlock {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	changes, err := e.assembleChanges(&input.request)
@@ -273,7 +286,7 @@ func (e *executor) decideGovernance(input *Input) certificate.Decision {
 	if e.governanceSizes == nil {
 		e.governanceSizes = map[string]int{}
 	}
-	e.governanceSizes[proposer] += len(changes)
+	e.governanceSizes[chargedName] += len(changes)
 	decision := e.decideChanges(changes, e.logSize)
 	if decision.Outcome == certificate.OutcomeDenied || e.isImmediate(e.checked, proposer) {
 		return decision
@@ -297,12 +310,13 @@ func (d *Directory) listGovernanceRequirements() []certificate.Requirement {
 }
 
 // awaitsResumption reports whether pending is a proposal whose proposer or key is suspended, but not revoked.
-// From Rules4 that does not deny it, because one administrator can suspend another.
+// From Rules4 that does not deny it, because one administrator can suspend another. From Rules6 neither does a period.
 func (d *Directory) awaitsResumption(pending *Pending) bool {
 	if d.Rules() < certificate.Rules4 || pending.isAction() {
 		return false
 	}
-	return max(d.getRequester(pending).Status, d.registry.getKeyStatus(pending.Request.Principal, pending.Request.KeyID)) == StatusSuspended
+	status := max(d.getRequester(pending).Status, d.registry.getKeyStatus(pending.Request.Principal, pending.Request.KeyID))
+	return status == StatusSuspended || status.isOutsidePeriod() && d.Rules() >= certificate.Rules6
 }
 
 // decideReviewedGovernance gives no single administrator a veto, with which a

@@ -134,7 +134,7 @@ func (e *executor) decideDelegatedRequest(principal *Principal, input *Input) ce
 	if err != nil {
 		return e.denyAsNotAdministrator(err)
 	}
-	if _, mayRequest := e.findGovernanceCharge(principal.Name); !mayRequest {
+	if _, mayRequest := e.findGovernanceCharge(request); !mayRequest {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	decision := e.decideChanges(request.Payload, e.logSize)
@@ -190,7 +190,7 @@ func (d *Directory) checkHelpdeskChange(change *certificate.Change, newKeyOwners
 	if !ok {
 		return errors.New("the principal is not registered, and only administrators can register one")
 	}
-	if role := owner.findBuiltInRole(); role != "" {
+	if role := d.registry.findBuiltInRole(owner); role != "" {
 		return fmt.Errorf("the principal has the built-in role %s, so only administrators can change its keys", role)
 	}
 	for _, key := range change.Keys {
@@ -206,10 +206,10 @@ func (d *Directory) checkHelpdeskChange(change *certificate.Change, newKeyOwners
 	return nil
 }
 
-// findBuiltInRole returns a built-in role that p has, or is granted for any period, or "".
-func (p *Principal) findBuiltInRole() string {
+// findBuiltInRole returns a built-in role for which mayHoldRole is true, or "".
+func (r *registry) findBuiltInRole(p *Principal) string {
 	for _, role := range certificate.ListBuiltInRoles() {
-		if p.MayHoldRole(role) {
+		if r.mayHoldRole(p, role) {
 			return role
 		}
 	}
@@ -288,7 +288,7 @@ func (r *registry) checkEnrolledKeys(changes certificate.ChangeSet) error {
 			if key.ReviewsFrom == 0 || key.Status == StatusRevoked {
 				continue
 			}
-			if role := principal.findBuiltInRole(); role != "" {
+			if role := r.findBuiltInRole(principal); role != "" {
 				return &ChangeError{i, change, fmt.Errorf("the built-in role %s would pass to key %s, which the help desk enrolled; "+
 					"first revoke it, or check it with its owner and run `governance confirm-keys`", role, key.PublicKey.Fingerprint())}
 			}

@@ -256,11 +256,11 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 		},
 		"serves only approvals of the predecessor, which the successor never redeems": {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "rules5Index", "switchRecords",
-			"approverScanReports", "approverScanLength", "recentApprovals", "singleUses", "searchRoots", "openAttempts", "retriableFleetCount",
+			"approverScanReports", "approverScanLength", "recentApprovals", "singleUses", "searchRoots", "openAttempts", "overflowAttempts", "retriableFleetCount",
 		},
 		"cites entries of the predecessor's log, whose report lists them, and denies nothing": {"unacknowledged"},
 		"ends only approvals, which are not inherited":                                        {"discontinuityReports", "discontinuityIndex"},
-		"describes the clocks of the predecessor's members":                                   {"timeLagReports", "timeLag", "timeLead"},
+		"describes the clocks of the predecessor's members":                                   {"timeLagReports", "timeLag", "timeLead", "timeStep"},
 		"limits only the load on the predecessor's members":                                   {"proposers", "recheckStatements"},
 	}
 	isListed := map[string]bool{}

@@ -13,7 +13,11 @@ import (
 
 // severalRevocations is the value in pendingRevocations once two proposals were pending
 // for one key. Either may be cancelled, so the row then counts until the later deadline.
+// From Rules6 that takes more than maxRevocationRowCount proposals.
 const severalRevocations = 0
+
+// maxRevocationRowCount bounds the rows of single proposals for one key, and so the work of searching them.
+const maxRevocationRowCount = 8
 
 // makeKeyRowKey puts a principal's keys next to each other; no name has a space.
 func makeKeyRowKey(principal string, id certificate.KeyID) string {
@@ -101,7 +105,9 @@ func (e *executor) recordPendingRevocations(pending *Pending, changes certificat
 					continue
 				}
 				rowKey, index := makeKeyRowKey(change.Name, key.ID()), pending.Index
-				if earlier, ok := e.findPendingRevocation(rowKey); ok && earlier != index {
+				if e.Rules() >= certificate.Rules6 {
+					rowKey, index = e.allocateRevocationRow(rowKey, index)
+				} else if earlier, ok := e.findPendingRevocation(rowKey); ok && earlier != index {
 					index = severalRevocations
 				}
 				e.pendingRevocations.put(rowKey, index, pending.Deadline)
@@ -110,13 +116,39 @@ func (e *executor) recordPendingRevocations(pending *Pending, changes certificat
 	}
 }
 
-// findPendingRevocation returns the index of the pending proposal to revoke a key, or severalRevocations.
-func (d *Directory) findPendingRevocation(rowKey string) (index uint64, ok bool) {
-	row, ok := d.pendingRevocations.get(rowKey, d.time)
-	if ok && row.value != severalRevocations {
-		_, ok = d.pendingByIndex.Get(row.value)
+// allocateRevocationRow returns the row for the proposal at index to revoke the key of keyRowKey. It removes the rows of decided proposals.
+func (e *executor) allocateRevocationRow(keyRowKey string, index uint64) (rowKey string, value uint64) {
+	var decided []string
+	pendingCount := 0
+	for earlierKey, earlier := range e.pendingRevocations.scan(keyRowKey) {
+		if e.isRevocationPending(earlier) {
+			pendingCount++
+		} else {
+			decided = append(decided, earlierKey)
+		}
 	}
-	return row.value, ok
+	for _, earlierKey := range decided {
+		e.pendingRevocations.remove(earlierKey)
+	}
+	if pendingCount >= maxRevocationRowCount {
+		return keyRowKey, severalRevocations
+	}
+	return string(binary.BigEndian.AppendUint64([]byte(keyRowKey), index)), index
+}
+
+func (d *Directory) isRevocationPending(found row[uint64]) bool {
+	_, isPending := d.pendingByIndex.Get(found.value)
+	return d.time < found.expiry && (isPending || found.value == severalRevocations)
+}
+
+// findPendingRevocation returns the index of a pending proposal to revoke a key, or severalRevocations.
+func (d *Directory) findPendingRevocation(keyRowKey string) (index uint64, ok bool) {
+	for _, found := range d.pendingRevocations.scan(keyRowKey) {
+		if d.isRevocationPending(found) {
+			return found.value, true
+		}
+	}
+	return 0, false
 }
 
 // suspendKeysPendingRevocation suspends each key whose revocation is pending, if its
@@ -135,6 +167,45 @@ func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) e
 			suspensions = append(suspensions, certificate.Change{Kind: certificate.ChangeSuspend, Name: change.Name, Keys: keys})
 		}
 	}
+	return e.applyKeySuspensions(suspensions)
+}
+
+// suspendRestoredKeys suspends, from Rules6, each key whose revocation is pending, if changes
+// give it or its principal a new period, and the period in previous did not let it sign.
+func (e *executor) suspendRestoredKeys(previous *registry, changes certificate.ChangeSet) error {
+	var suspensions certificate.ChangeSet
+	isVisited := map[string]bool{}
+	for i := range changes {
+		change := &changes[i]
+		if e.Rules() < certificate.Rules6 || change.Kind != certificate.ChangeSetPeriod && change.Kind != certificate.ChangeSetKeyPeriod || isVisited[change.Name] {
+			continue
+		}
+		isVisited[change.Name] = true
+		earlier, wasRegistered := previous.principals.Get(change.Name)
+		current, _ := e.FindPrincipal(change.Name) // the change has applied
+		if !wasRegistered || current.Status == StatusRevoked {
+			continue
+		}
+		var keys []certificate.PrincipalKey
+		for index, earlierKey := range earlier.Keys {
+			key := &current.Keys[index]
+			isRestored := earlier.Status.isOutsidePeriod() && earlier.Period != current.Period || earlierKey.Status.isOutsidePeriod() && earlierKey.Period != key.Period
+			if _, isPending := e.findPendingRevocation(makeKeyRowKey(change.Name, key.ID)); isRestored && isPending && key.registeredStatus == StatusActive {
+				keys = append(keys, key.PublicKey)
+			}
+		}
+		if len(keys) > 0 {
+			suspensions = append(suspensions, certificate.Change{Kind: certificate.ChangeSuspend, Name: change.Name, Keys: keys})
+		}
+	}
+	return e.applyKeySuspensions(suspensions)
+}
+
+func (s Status) isOutsidePeriod() bool { return s == StatusNotStarted || s == StatusExpired }
+
+// applyKeySuspensions applies suspensions that no entry records, unless they would lock governance out. That can be so only for
+// restored keys, if the change set that restored them has also removed other administrators.
+func (e *executor) applyKeySuspensions(suspensions certificate.ChangeSet) error {
 	if len(suspensions) == 0 {
 		return nil
 	}
@@ -143,6 +214,9 @@ func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) e
 		if err := next.applyChange(&suspensions[i]); err != nil {
 			return err
 		}
+	}
+	if isLockout := next.checkLockout() != nil && e.registry.checkLockout() == nil; isLockout {
+		return nil
 	}
 	e.installRegistry(&changeResult{registry: next, changes: suspensions, onlySuspends: true})
 	return nil

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -35,30 +34,62 @@ func (d *Directory) delayRequest(evaluated policy.Request, principal *Principal,
 	if len(principal.Grants) > 0 && principal.transition <= request.NotBefore {
 		later := *principal
 		later.Keys = nil
-		later.evaluatePeriods(periodClock{evaluated.Time, evaluated.TimeLag, evaluated.TimeLead})
-		if !slices.Equal(later.Roles, principal.Roles) {
+		later.evaluatePeriods(d.newPeriodClock(evaluated.Time, evaluated.TimeLag, evaluated.TimeLead))
+		if later.Principal != principal.Principal {
 			evaluated.LaterPrincipal = later.Principal
 		}
 	}
 	return evaluated
 }
 
-// checkSignerAtWindowStart returns the reason to deny request if its signer expires before the
-// use window, or else 0. No device could redeem such an approval, but it would pass an offline check.
-func (e *executor) checkSignerAtWindowStart(principal *Principal, request *certificate.Request) certificate.Reason {
+// findExpiryBeforeWindow returns the reason to deny request if principal, or its key keyID, expires before the use window,
+// and that expiry. Otherwise the reason is 0. No device could redeem such an approval, but it would pass an offline check.
+func findExpiryBeforeWindow(principal *Principal, keyID certificate.KeyID, request *certificate.Request) (certificate.Reason, certificate.Timestamp) {
 	if request.NotBefore == 0 {
-		return 0
+		return 0, 0
 	}
-	reason, period := certificate.ReasonPrincipalInactive, principal.Period
-	if !period.HasExpired(request.NotBefore) {
-		reason, period = certificate.ReasonKeyInactive, principal.findKey(request.KeyID).Period
+	if principal.Period.HasExpired(request.NotBefore) {
+		return certificate.ReasonPrincipalInactive, principal.Period.ExpiresAt
 	}
-	if !period.HasExpired(request.NotBefore) {
-		return 0
+	if period := principal.findKey(keyID).Period; period.HasExpired(request.NotBefore) {
+		return certificate.ReasonKeyInactive, period.ExpiresAt
 	}
-	e.details = append(e.details, fmt.Sprintf("the access of %s ends at %s, which is not after the start of the use window",
-		principal.Name, period.ExpiresAt.Time().UTC().Format(time.RFC3339)))
+	return 0, 0
+}
+
+// checkSignerAtWindowStart is findExpiryBeforeWindow, and explains a denial.
+func (e *executor) checkSignerAtWindowStart(principal *Principal, keyID certificate.KeyID, request *certificate.Request) certificate.Reason {
+	reason, expiry := findExpiryBeforeWindow(principal, keyID, request)
+	if reason != 0 {
+		e.details = append(e.details, fmt.Sprintf("the access of %s ends at %s, which is not after the start of the use window",
+			principal.Name, expiry.Time().UTC().Format(time.RFC3339)))
+	}
 	return reason
+}
+
+// checkPendingSigner is checkSigner for the requester or an approver of pending. From Rules6 it also applies findExpiryBeforeWindow.
+func (d *Directory) checkPendingSigner(pending *Pending, name string, keyID certificate.KeyID) (*Principal, certificate.Reason) {
+	principal, denial := d.checkSigner(name, keyID)
+	if denial == 0 && d.Rules() >= certificate.Rules6 {
+		denial, _ = findExpiryBeforeWindow(principal, keyID, pending.Request)
+	}
+	return principal, denial
+}
+
+// hasEmptyWindow reports whether, from Rules6, no time could be in the use window of request if it were approved for validitySeconds.
+// The window opens by the earliest candidate for the true time, and closes by the latest.
+func (e *executor) hasEmptyWindow(request *certificate.Request, validitySeconds uint32) bool {
+	if request.NotBefore == 0 || e.Rules() < certificate.Rules6 {
+		return false
+	}
+	opensAt, closesAt := max(e.time, request.NotBefore.Add(e.timeLead)), addSeconds(e.time, validitySeconds).Add(-e.timeStep.duration)
+	difference := e.timeLead + e.timeStep.duration
+	if difference == 0 || opensAt < closesAt {
+		return false
+	}
+	e.details = append(e.details, fmt.Sprintf("the log's time and the members' wall clocks differ by %s, which leaves nothing of the use window; "+
+		"make the request at its time without a later start, or have the operators repair that difference", difference))
+	return true
 }
 
 // addWaitSeconds returns the validity of an approval of request whose use window lasts windowSeconds.

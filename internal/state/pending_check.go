@@ -10,7 +10,10 @@ import (
 // whoever approves it, or 0. It evaluates no policy and applies no change, so 0
 // promises no approval. It parses the changes of a governance request.
 func (d *Directory) CheckPending(pending *Pending) certificate.Reason {
-	requester, denial := d.checkSigner(pending.Request.Principal, pending.Request.KeyID)
+	if d.isPastDeadlineByWallClocks(pending) {
+		return certificate.ReasonReviewExpired
+	}
+	requester, denial := d.checkPendingSigner(pending, pending.Request.Principal, pending.Request.KeyID)
 	if denial != 0 || pending.isAction() {
 		return denial
 	}

@@ -24,14 +24,20 @@ const noTransition = certificate.Timestamp(math.MaxInt64)
 type periodClock struct {
 	time      certificate.Timestamp
 	lag, lead time.Duration
+	// hasRolesAtEachTime is true, from Rules6, if the candidates differ. A role then applies if some grant of it contains each.
+	hasRolesAtEachTime bool
 }
 
 func (d *Directory) getPeriodClock() periodClock {
-	return periodClock{d.time, d.timeLag.duration, d.timeLead}
+	return d.newPeriodClock(d.time, d.timeLag.duration, d.timeLead)
+}
+
+func (d *Directory) newPeriodClock(now certificate.Timestamp, lag, lead time.Duration) periodClock {
+	return periodClock{now, lag, lead, d.Rules() >= certificate.Rules6 && (lag != 0 || lead != 0)}
 }
 
 func (c periodClock) hasOffsetsOf(other periodClock) bool {
-	return c.lag == other.lag && c.lead == other.lead
+	return c.lag == other.lag && c.lead == other.lead && c.hasRolesAtEachTime == other.hasRolesAtEachTime
 }
 
 // evaluatePeriod returns the status that period gives, and lowers *transition to the block time of its next bound.
@@ -54,9 +60,11 @@ func (p *Principal) hasPeriods() bool {
 		slices.ContainsFunc(p.Keys, func(key Key) bool { return key.Period != certificate.Period{} })
 }
 
-// MayHoldRole reports whether p has role, or a grant of it for any period.
-func (p *Principal) MayHoldRole(role string) bool {
-	return p.HasRole(role) || slices.ContainsFunc(p.Grants, func(grant certificate.RoleGrant) bool { return grant.Role == role })
+// mayHoldRole reports whether p has role, or a grant of it that has not ended by the block time. Before Rules6 every grant counts.
+func (r *registry) mayHoldRole(p *Principal, role string) bool {
+	return p.HasRole(role) || slices.ContainsFunc(p.Grants, func(grant certificate.RoleGrant) bool {
+		return grant.Role == role && (r.rules < certificate.Rules6 || !grant.Period.HasExpired(r.clock.time)) // no bound lies between the two times
+	})
 }
 
 // evaluatePeriods sets the fields of p that depend on the time. p must be a modifiable copy.
@@ -79,9 +87,39 @@ func (p *Principal) evaluatePeriods(clock periodClock) {
 		slices.Sort(roles)
 		roles = slices.Compact(roles)
 	}
-	if !slices.Equal(roles, p.Roles) {
-		p.Principal = &policy.Principal{Name: p.Name, Roles: roles, Attributes: p.Attributes}
+	var atEachTime []*policy.Principal
+	if clock.hasRolesAtEachTime && len(p.Grants) > 0 {
+		roles, atEachTime = p.evaluateRolesAtEachTime(clock)
 	}
+	if !slices.Equal(roles, p.Roles) || atEachTime != nil || p.AtEachTime != nil {
+		p.Principal = &policy.Principal{Name: p.Name, Roles: roles, Attributes: p.Attributes, AtEachTime: atEachTime}
+	}
+}
+
+// evaluateRolesAtEachTime returns the roles that p has at every time of clock, and the value of policy.Principal.AtEachTime. It lowers p.transition.
+func (p *Principal) evaluateRolesAtEachTime(clock periodClock) (commonRoles []string, atEachTime []*policy.Principal) {
+	for index, offset := range [policy.TimeCount]time.Duration{-clock.lead, 0, clock.lag} {
+		roles, transition := slices.Clone(p.PermanentRoles), noTransition
+		for _, grant := range p.Grants {
+			if (periodClock{time: clock.time.Add(offset)}).evaluatePeriod(grant.Period, &transition) == StatusActive {
+				roles = append(roles, grant.Role)
+			}
+		}
+		if transition != noTransition {
+			p.transition = min(p.transition, transition.Add(-offset))
+		}
+		slices.Sort(roles)
+		next := &policy.Principal{Name: p.Name, Roles: slices.Compact(roles), Attributes: p.Attributes}
+		if index > 0 && slices.Equal(next.Roles, atEachTime[index-1].Roles) {
+			next = atEachTime[index-1]
+		}
+		atEachTime = append(atEachTime, next)
+	}
+	earliest, current, latest := atEachTime[0], atEachTime[1], atEachTime[2]
+	if earliest == latest {
+		return current.Roles, nil
+	}
+	return slices.DeleteFunc(slices.Clone(current.Roles), func(role string) bool { return !earliest.HasRole(role) || !latest.HasRole(role) }), atEachTime
 }
 
 // isPermanentAdministrator reports whether p is an active administrator, and stays one until a governance change.

@@ -15,7 +15,8 @@ func (d *Directory) FindReader(publicKey certificate.PrincipalKey, now certifica
 	}
 	later := *principal
 	later.Keys = slices.Clone(principal.Keys)
-	later.evaluatePeriods(periodClock{d.time, max(d.timeLag.duration, now.Sub(d.time)), d.timeLead})
+	// Under every rules version, a role lasts through the bound between two of its grants.
+	later.evaluatePeriods(periodClock{time: d.time, lag: max(d.timeLag.duration, now.Sub(d.time)), lead: d.timeLead, hasRolesAtEachTime: true})
 	if later.Status == principal.Status && later.Principal == principal.Principal && slices.Equal(later.Keys, principal.Keys) {
 		return principal, key, true
 	}

@@ -68,13 +68,19 @@ type changeSummary struct {
 	setsMembership bool
 	// changesResources is true if checkOverrides has work to do.
 	changesResources bool
+	// checkedSubjects is the result of listCheckedSubjects, or nil if a waiver overrules the problems.
+	checkedSubjects []string
 }
 
 func newChangeSummary(encoded []byte, rules certificate.RulesVersion) *changeSummary {
 	changes, _ := parseNewChangeSet(encoded, rules) // if it fails, the request is denied after that step
 	setsMembership := slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetMembership })
 	changesResources := changes.HasKind(certificate.ChangePutResource, certificate.ChangeDeleteResource)
-	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules, setsMembership, changesResources}
+	var checkedSubjects []string
+	if !changes.HasKind(certificate.ChangeIgnoreProblems) {
+		checkedSubjects = listCheckedSubjects(changes)
+	}
+	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules, setsMembership, changesResources, checkedSubjects}
 }
 
 // summarizeChanges is summarizeChangesUnder for a pending change set, which every later rules version parses alike.

@@ -93,7 +93,7 @@ func (d *Directory) listRechecks(pass recheckPass, isIncluded func(*Pending) boo
 		if visitedCount == maxRecheckCount || work >= maxRecheckWork {
 			return due, recheckPass{pending.Index, endIndex}
 		}
-		if visitedCount++; isIncluded(pending) && pending.isRecheckable() {
+		if visitedCount++; isIncluded(pending) && pending.isRecheckable() && !d.hasOutdatedCheck(pending) {
 			isPossible, checkWork := d.mayHaveEnoughApprovers(pending)
 			if work += checkWork; isPossible {
 				due, work = append(due, pending), work+d.estimateRecheck(pending)

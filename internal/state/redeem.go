@@ -229,13 +229,13 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 	return decision
 }
 
-// checkUnused returns the denial for an approval that has ended, which is permanent.
+// checkUnused returns the denial for an approval that has ended. It is permanent, unless it is due to isExpiredByWallClocks.
 func (d *Directory) checkUnused(cited *citedApproval) (denial certificate.Decision, isDenied bool) {
 	if d.time >= cited.expiry {
 		return denyBecauseOf(certificate.ReasonApprovalExpired, cited.index), true
 	}
 	earlier, isUsed := d.findEarlierUse(cited)
-	if !isUsed && cited.index < d.discontinuityIndex {
+	if !isUsed && (cited.index < d.discontinuityIndex || d.isExpiredByWallClocks(cited)) {
 		return denyBecauseOf(certificate.ReasonApprovalExpired, cited.index), true
 	}
 	if earlier.isRevoked {

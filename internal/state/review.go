@@ -180,6 +180,10 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		}
 	case !e.isEligibleReviewer(principal, pending, e.evaluatePendingOnce):
 		denial = certificate.ReasonNotReviewer
+	case request.Approve && e.isPastDeadlineByWallClocks(pending):
+		denial = certificate.ReasonReviewExpired
+	case request.Approve && e.Rules() >= certificate.Rules6 && e.checkSignerAtWindowStart(principal, request.KeyID, pending.Request) != 0:
+		denial = certificate.ReasonNotReviewer
 	case !e.mayCountPasskeyReview(pending, request):
 		denial = certificate.ReasonNotReviewer
 	case e.hasValidReview(principal, pending) && !e.changesKeyOfApproval(principal, pending, request):
@@ -260,11 +264,19 @@ func (e *executor) applyReview(request *certificate.Request) error {
 // listReviewers returns those who approved, or else denied, with a key that is still active.
 func (d *Directory) listReviewers(pending *Pending, approve bool) (reviewers []*Principal) {
 	for _, review := range pending.Reviews {
-		if principal, denial := d.checkSigner(review.Principal, review.KeyID); denial == 0 && review.Approve == approve {
+		if principal, denial := d.checkReviewSigner(pending, review); denial == 0 && review.Approve == approve {
 			reviewers = append(reviewers, principal)
 		}
 	}
 	return reviewers
+}
+
+// checkReviewSigner returns the reviewer, and the reason for which its status keeps review of pending from counting, or 0.
+func (d *Directory) checkReviewSigner(pending *Pending, review Review) (*Principal, certificate.Reason) {
+	if review.Approve {
+		return d.checkPendingSigner(pending, review.Principal, review.KeyID)
+	}
+	return d.checkSigner(review.Principal, review.KeyID)
 }
 
 // listApprovers returns those whose approval counts under the policy in force.
@@ -344,7 +356,7 @@ func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision c
 	if e.awaitsResumption(pending) {
 		return e.decideReviewedGovernance(e.getRequester(pending), pending, false)
 	}
-	requester, denial := e.checkSigner(pending.Request.Principal, pending.Request.KeyID)
+	requester, denial := e.checkPendingSigner(pending, pending.Request.Principal, pending.Request.KeyID)
 	if denial != 0 {
 		return deny(denial), true
 	}

@@ -108,6 +108,9 @@ func (e *executor) switchRulesIfDue() {
 		e.markChanged(untrackedSubject)
 	}
 	e.registry, e.members, e.layer.seals = next, e.members.withReady(), true
+	if e.Rules() == certificate.Rules6 {
+		e.applyTransitions() // a machine that restores this state evaluates the grants under Rules6
+	}
 	if e.Rules() == certificate.Rules5 {
 		e.rules5Index = e.logSize
 	}

@@ -17,7 +17,7 @@ const largeTurnInterval = 4
 type BuiltBlock struct {
 	Layer   *Layer
 	Entries [][]byte
-	// HasBacklog reports candidates that a later block can order, and IsFull that this one reached MaxBlockCost or MaxBlockSize.
+	// HasBacklog reports candidates or review expiries that a later block can order, and IsFull that this one reached MaxBlockCost or MaxBlockSize.
 	HasBacklog, IsFull bool
 	// UnloggedCost is the work that Layer.Cost omits: that of the selection, and of the inputs that the state has refused.
 	UnloggedCost int
@@ -65,9 +65,10 @@ func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
 	hasBacklog := b.orderExcess(queues, selection.timedCharge)
 	m.reportExecution(b.executed)
 	e.addRecheckedDecisions()
+	_, _, hasDueExpiry := e.pending.findExpired(e.time)
 	layer, isFull := e.finishBlock(), b.isBlockFull || b.baseTotal+b.excessTotal >= MaxBlockCost
 	return &BuiltBlock{
-		Layer: layer, Entries: e.entries, HasBacklog: hasBacklog || selection.isTruncated, IsFull: isFull,
+		Layer: layer, Entries: e.entries, HasBacklog: hasBacklog || selection.isTruncated || hasDueExpiry, IsFull: isFull,
 		UnloggedCost: max(b.baseTotal+b.excessTotal+b.droppedCharge-layer.Cost(), 0) + (selection.work.RunCount+selection.work.CheckCount)/checksPerUnit,
 	}, e.unknownRulesErr
 }

@@ -119,7 +119,7 @@ func (d *Directory) limitPasskeyApprovals(pending *Pending, limit int) *Pending 
 	limited.Reviews = nil
 	for _, review := range pending.Reviews {
 		portal := d.findPortal(review.Principal, review.KeyID)
-		if _, denial := d.checkSigner(review.Principal, review.KeyID); portal != "" && review.Approve && denial == 0 {
+		if _, denial := d.checkReviewSigner(pending, review); portal != "" && review.Approve && denial == 0 {
 			signatureCounts[portal]++
 			if signatureCounts[portal] > limit {
 				continue
@@ -132,11 +132,13 @@ func (d *Directory) limitPasskeyApprovals(pending *Pending, limit int) *Pending 
 
 // changesKeyOfApproval reports whether request repeats its principal's approval of the pending action with a signature that
 // policies can tell from the first. That replaces it, since a later policy may count only the second.
-func (d *Directory) changesKeyOfApproval(principal *Principal, pending *Pending, request *certificate.Request) bool {
+// From Rules6 rule 3 applies to the replacement, which the passkey could otherwise withdraw next.
+func (e *executor) changesKeyOfApproval(principal *Principal, pending *Pending, request *certificate.Request) bool {
 	earlier, ok := pending.findReview(principal.Name)
 	return ok && earlier.Approve && request.Approve && pending.isAction() &&
 		(principal.describeReviewKey(pending) != principal.describeSignature(request) ||
-			d.findPortal(principal.Name, earlier.KeyID) != d.findPortal(principal.Name, request.KeyID))
+			e.findPortal(principal.Name, earlier.KeyID) != e.findPortal(principal.Name, request.KeyID)) &&
+		(e.Rules() < certificate.Rules6 || e.mayWithdraw(request, earlier.KeyID))
 }
 
 // listDistinctKeys returns one active key of p for each class, attestation and portal, newest first.

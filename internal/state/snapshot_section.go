@@ -31,6 +31,7 @@ var snapshotSections = []snapshotSection{
 	logVerificationSection,
 	openAttemptSection,
 	operationStartSection,
+	overflowAttemptSection,
 	provenApprovalSection,
 	recentApprovalSection,
 	recheckStatementSection,
@@ -43,6 +44,7 @@ var snapshotSections = []snapshotSection{
 	timeLagSection,
 	timeLagReportSection,
 	timeLeadSection,
+	timeStepSection,
 	newUnacknowledgedSection("unacknowledged_large", largeUses),
 	newUnacknowledgedSection("unacknowledged_small", smallUses),
 }

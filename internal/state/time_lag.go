@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -88,12 +87,7 @@ func (d *Directory) findTimeLagReport(id certificate.MemberID) timeLag {
 // computeTimeLag returns the highest lag, and the highest lead, that f + 1 current members reach. One of them
 // is honest, and the f + 1 honest members who have voted for a block are enough.
 func (d *Directory) computeTimeLag() (lag, lead time.Duration) {
-	var durations []time.Duration
-	for _, member := range d.Membership().Members() {
-		durations = append(durations, d.findTimeLagReport(member.ID).duration)
-	}
-	slices.Sort(durations)
-	faultLimit := d.Membership().FaultLimit()
+	durations, faultLimit := d.listTimeLagReports(), d.Membership().FaultLimit()
 	return max(0, durations[len(durations)-1-faultLimit]), max(0, -durations[faultLimit])
 }
 
@@ -106,7 +100,8 @@ func (d *Directory) FindDueTimeLag(id certificate.MemberID, duration time.Durati
 	duration = min(max(duration, -d.getMaxTimeLead()), maxTimeLag).Round(time.Second)
 	statement, mayLog := d.newTimeLagStatement(id, int64(duration/time.Second))
 	lag, lead := d.computeTimeLag()
-	isOutdated := (d.findTimeLagReport(id).duration-duration).Abs() > timeLagTolerance || lag != d.timeLag.duration || lead != d.timeLead
+	isOutdated := (d.findTimeLagReport(id).duration-duration).Abs() > timeLagTolerance || lag != d.timeLag.duration || lead != d.timeLead ||
+		d.computeTimeStep() != d.timeStep.duration
 	return statement, mayLog && isOutdated
 }
 
@@ -137,6 +132,7 @@ func (e *executor) applyTimeLag(statement *certificate.SignedStatement) {
 	e.timeLagReports.put(string([]byte{byte(statement.Signer)}), timeLag{time.Duration(statement.Height) * time.Second, e.time}, math.MaxInt64)
 	duration, lead := e.computeTimeLag()
 	e.timeLead = lead
+	e.updateTimeStep()
 	switch {
 	case duration == 0:
 		e.timeLag = timeLag{}

@@ -60,3 +60,21 @@ func TestPeriodDoesNotStartEarlyInALogThatIsAhead(t *testing.T) {
 	counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, "audit", "replay", "--full", "--timeout", "1m",
 		"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0"))
 }
+
+// The device sends its redemption at once, as a client without a check of its own does.
+func TestStepOfAllClocksEndsAnApprovalForEveryClient(t *testing.T) {
+	t.Parallel()
+	c := &council{counciltest.Start(t, provision.Options{}), t}
+	ids := c.ListRunning()
+	c.Stop()
+	var step atomic.Int64
+	c.runWithWallClock(ids, func() time.Time { return time.Now().Add(time.Duration(step.Load())) })
+	approval := c.requestApproval()
+	device, signer := c.Connect("device-0")
+	redemption := require.Value(certificate.NewApprovalRequest(certificate.RequestRedeem, approval.Certificate))
+
+	step.Store(int64(2 * time.Hour))
+	result := require.Value(device.Submit(counciltest.NewContext(t), signer, *redemption))
+	require.Equal(t, "the reason", result.Entry.Decision.Reason, certificate.ReasonApprovalExpired)
+	c.checkRedemption("an approval from after the step", c.requestApproval(), certificate.ReasonPermitted)
+}

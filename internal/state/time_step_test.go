@@ -1,0 +1,70 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+const approvalExpired = certificate.ReasonApprovalExpired
+
+func TestTimeStepOfAQuorumEndsEarlierApprovals(t *testing.T) {
+	runUnderRules5And6(t, certificate.ChangeSet{setPolicy(attemptPolicy)}, func(h *harness, choose func(_, _ certificate.Reason) certificate.Reason) {
+		approve := func(action string) *result { return h.submit("ann", newAction(action, "rtu/1"), permitted) }
+		beforeQuorum, single, revoked, afterRepair, long := approve("once"), approve("once"), approve("once"), approve("once"), approve("push")
+		fleet := h.submit("ann", newFleet("once", "rtu/0", "rtu/1"), permitted)
+		shortPush := newAction("push", "rtu/1")
+		shortPush.ValiditySeconds = 600
+		failed := h.submit("ann", shortPush, permitted)
+		h.reportFailure(failed, h.startAttempt(failed, "", permitted), 2)
+
+		h.logTimeLag(2, 30*time.Minute)
+		h.startAttempt(beforeQuorum, "", permitted)
+		h.logTimeLag(3, 30*time.Minute)
+		h.restoreCurrent()
+		cause, _, _ := h.leader.Directory().ExplainBlockedUse(single.Entry, single.index)
+		require.Equal(h.t.(*testing.T), "the reported cause", cause.Reason, choose(0, approvalExpired))
+		h.submit("device", h.newUse(certificate.RequestRedeem, single), choose(permitted, approvalExpired))
+		h.startAttempt(fleet, "rtu/1", choose(permitted, approvalExpired))
+		h.startAttempt(failed, "", choose(permitted, approvalExpired))
+		h.startAttempt(long, "", permitted)
+		h.startAttempt(approve("once"), "", permitted)
+		h.revoke(revoked, "", permitted)
+
+		h.logTimeLag(3, 0)
+		h.startAttempt(afterRepair, "", permitted)
+		h.startAttempt(revoked, "", certificate.ReasonApprovalRevoked)
+	})
+}
+
+func TestTimeStepEndsALaterWindowByTheWallClocks(t *testing.T) {
+	h := newHarness(t, setPolicy(periodPolicy))
+	h.logTimeLag(3, 30*time.Minute)
+	approval := h.submit("ann", newDelayedAction("open", h.now().Add(time.Hour)), permitted)
+	h.commit(91 * time.Minute)
+	h.submit("device", h.newUse(certificate.RequestRedeem, approval), approvalExpired)
+}
+
+func TestTimeStepOfAQuorumEndsEarlierReviewPeriods(t *testing.T) {
+	const reviewExpired = certificate.ReasonReviewExpired
+	runUnderRules5And6(t, certificate.ChangeSet{setPolicy(periodPolicy)}, func(h *harness, choose func(_, _ certificate.Reason) certificate.Reason) {
+		request := func() *result { return h.submit("ann", newAction("close", gate), reviewRequired) }
+		action, rechecked, denied := request(), request(), request()
+		h.review("boss", rechecked, true, 0)
+		proposal := h.submit("admin-0", newGovernanceRequest(putPrincipal("eve")), reviewRequired)
+		h.logTimeLag(3, 8*day)
+		h.submit("boss", newReview(action, true), choose(permitted, reviewExpired))
+		h.submit("admin-1", newReview(proposal, true), choose(permitted, reviewExpired))
+		h.review("boss", denied, false, certificate.ReasonReviewerDenied)
+		h.review("boss", request(), true, 0)
+
+		h.applyChanges(setPolicy(`@reviewers("1 manager") permit (principal, action, resource);`))
+		h.commit(recheckInterval)
+		require.Equal(h.t.(*testing.T), "the blocking reason", h.getBlockingReason(rechecked), choose(certificate.ReasonNotPending, reviewExpired))
+		h.logTimeLag(3, 0)
+		h.commit(2 * recheckInterval)
+		require.Equal(h.t.(*testing.T), "the blocking reason after the repair", h.getBlockingReason(rechecked), certificate.ReasonNotPending)
+	})
+}

@@ -1,0 +1,9 @@
+# An extension restored a key whose revocation was pending
+
+A model that tested the next release found it. The proposal of an expired administrator was also denied, where a suspended one's stays pending.
+
+**Cause.** Both rules tested only for a suspension.
+
+**Fix.** From rules version 6, a new period suspends such a key, and the proposal waits.
+
+**Test.** `TestNewPeriodRestoresNoKeyWhoseRevocationIsPending` and `TestProposalOfAnExpiredAdministratorStaysPending`.

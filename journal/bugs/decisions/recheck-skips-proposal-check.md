@@ -1,0 +1,10 @@
+# A proposal took effect with an outdated check
+
+A model that tested the next release found it. A policy was approved during its proposer's suspension, a principal then got a misspelled role, and the resumption installed the policy.
+
+**Cause.** Members check a proposal when they admit an approval, and a recheck has no admission.
+
+**Fix.** From rules version 6, such a proposal waits for another approval. My first rule applied after any change of the registry, and kept a lower threshold from completing two unrelated proposals. It now needs a change of another part.
+Faulty members can still skip the check at admission. It takes seconds in a large registry, so it cannot be a rule that every member runs for a block. `TestProposalThatDisablesARestrictionIsDeniedWithoutAnAdmission` is an expected failure.
+
+**Test.** `TestProposalWaitsForAnotherApprovalOnceItsCheckIsOutdated`.
