@@ -21,11 +21,11 @@ type call struct {
 	encoded   []byte
 	startRead func(*failover.Attempt)
 
-	// unrefusedCount is the number of copies of a submission that were written to a stream and not refused.
-	unrefusedCount int
-	stages         stageTimes
-	answers        []answer
-	hint           error
+	// unrefusedStreams has an element for each copy of a submission that was written to a stream and not refused.
+	unrefusedStreams []*stream
+	stages           stageTimes
+	answers          []answer
+	hint             error
 }
 
 // answer ends an attempt. It has an error, an unverified entry with its header, or a read's value.
@@ -101,5 +101,8 @@ func (c *Client) finishCall(call *call) {
 	c.window.Release(&call.route, time.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, s := range call.unrefusedStreams {
+		delete(s.repeatedCalls, call.route.GetTag())
+	}
 	c.router.FinishCall(&call.route, time.Now())
 }

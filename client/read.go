@@ -246,7 +246,7 @@ func (c *Client) runDryRun(ctx context.Context, signer Signer, request certifica
 		if !plan.needsAgreement {
 			return explanation, claimNothing, nil
 		}
-		decisionClaim := claim(fmt.Sprintf("%#v", entry.Decision))
+		decisionClaim := claim(fmt.Sprintf("decision %x", certificate.AppendRequestEntry(nil, certificate.EntryRequest, 0, nil, &entry.Decision)))
 		if plan.expectsAbsence || entry.Decision.Outcome != certificate.OutcomeAccepted {
 			decisionClaim += claimAbsence
 		}

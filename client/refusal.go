@@ -80,5 +80,5 @@ func (c *Client) waitForCopies(ctx context.Context, call *call, refusal *Refusal
 func (c *Client) hasUnrefusedCopy(call *call) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return call.unrefusedCount > 0
+	return len(call.unrefusedStreams) > 0
 }

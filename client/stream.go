@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,12 +28,15 @@ type stream struct {
 	cancel   context.CancelFunc
 	// queued wakes the sender.
 	queued wait.Signal
+	// repeatedCalls has, by tag, the calls of which this stream has refused one copy and holds
+	// another. The router passes on only the first answer. It is guarded by Client.mutex.
+	repeatedCalls map[uint64]*call
 }
 
 func (e *endpoint) OpenStream(route *failover.Stream) failover.Sender {
 	c := e.client
 	ctx, cancel := context.WithCancel(c.lifetime)
-	s := &stream{route: route, endpoint: e, cancel: cancel, queued: wait.NewSignal()}
+	s := &stream{route: route, endpoint: e, cancel: cancel, queued: wait.NewSignal(), repeatedCalls: map[uint64]*call{}}
 	c.streams.Go(func() {
 		err := convertError(c.runStream(ctx, s))
 		if errors.Is(err, auth.ErrKeyMismatch) {
@@ -125,7 +129,7 @@ func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, queriesLoa
 	queriesLoad, pause = c.router.TakeBatch(s.route, func(a *failover.Attempt) {
 		call := getCall(a.GetCall())
 		batch = append(batch, &bulwarkv1.Submission{Tag: call.route.GetTag(), Request: call.encoded})
-		call.unrefusedCount++
+		call.unrefusedStreams = append(call.unrefusedStreams, s)
 		call.stages.sentAt, call.stages.answeredAt = now, time.Time{}
 		call.stages.submissionCount++
 	}, now)
@@ -151,14 +155,28 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	for _, refusal := range message.GetRefusals() {
 		a := c.router.ReceiveAnswer(s.route, refusal.GetTag(), now)
 		if a == nil {
+			if call, isRepeated := s.repeatedCalls[refusal.GetTag()]; isRepeated {
+				s.recordRefusedCopy(call, refusal.GetRefusal())
+				call.Wake()
+			}
 			continue
 		}
 		call := getCall(a.GetCall())
 		call.stages.refusalCount++
-		if refusal.GetRefusal().GetReason() != bulwarkv1.Reason_REASON_TIMEOUT {
-			call.unrefusedCount--
-		}
+		s.recordRefusedCopy(call, refusal.GetRefusal())
 		call.deliver(answer{attempt: a, err: newRefusalError(refusal.GetRefusal())})
 	}
 	return nil
+}
+
+// recordRefusedCopy needs the mutex. A member that has timed out may still hold its copy.
+func (s *stream) recordRefusedCopy(call *call, refusal *bulwarkv1.Refusal) {
+	if index := slices.Index(call.unrefusedStreams, s); index >= 0 && refusal.GetReason() != bulwarkv1.Reason_REASON_TIMEOUT {
+		call.unrefusedStreams = slices.Delete(call.unrefusedStreams, index, index+1)
+	}
+	if slices.Contains(call.unrefusedStreams, s) {
+		s.repeatedCalls[call.route.GetTag()] = call
+	} else {
+		delete(s.repeatedCalls, call.route.GetTag())
+	}
 }

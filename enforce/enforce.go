@@ -258,6 +258,11 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 			return err
 		}
 	}
+	// A dry run has the time of the last block, so the redemption decides once the use window is about to start.
+	denied := newDeniedError(&explanation.Decision, approval.Entry)
+	if !denied.NotBefore.IsZero() && denied.NotBefore.Sub(g.client.Now()) < maxHeaderAge {
+		return nil
+	}
 	// These denials are permanent, so the attempt can be logged for auditors at no risk of using the approval.
 	switch explanation.Decision.Reason {
 	case certificate.ReasonAlreadyRedeemed:
@@ -271,7 +276,7 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 		}
 	default:
 	}
-	return newDeniedError(&explanation.Decision, approval.Entry)
+	return denied
 }
 
 // verifyApproval returns the approval under the client's latest membership. It

@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
+)
+
+// One of the two members is faulty, and the other answers as an honest one does that lags by a block.
+func TestClientOfFewerMembersThanAQuorumReportsNoCertifiedRequestAsMissing(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		const procedure = bulwarkv1connect.CouncilServiceGetProcedure
+		approval := requestApproval(t, council.Connect(client.Options{}))
+		reportMissing := connect.NewUnaryHandlerSimple(procedure, func(context.Context, *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {
+			return nil, (&bulwarkv1.Refusal{Reason: bulwarkv1.Reason_REASON_NOT_FOUND}).AsError()
+		})
+		for _, member := range council.Members[:2] {
+			member.SetFault(apitest.Fault{Handler: reportMissing, HandlerPath: procedure})
+		}
+		require.Value(council.Connect(client.Options{}).Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID))
+
+		subset := council.Connect(client.Options{Members: []certificate.MemberID{0, 1}})
+		var wrongAnswer error
+		if _, err := subset.Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID); errors.Is(err, client.ErrNotFound) {
+			wrongAnswer = fmt.Errorf("a certified request is reported as missing: %w", err)
+		}
+		require.ExpectFailure(t, "reported as missing", wrongAnswer)
+	})
+}
