@@ -31,7 +31,7 @@ func (c *Council) MarshalJSON() ([]byte, error) {
 	return json.MarshalIndent(file, "", "  ")
 }
 
-// LoadCouncil reads a council.json file. It does not check the file's age; package client does.
+// LoadCouncil reads a council.json file. It does not check the file's age; a Verifier and package client do.
 func LoadCouncil(path string) (*Council, error) {
 	data, err := codec.ReadFile(path, codec.MaxInputSize)
 	if err != nil {

@@ -2,7 +2,16 @@ package certificate
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
+	"time"
+)
+
+const (
+	// NoMaxPinAge is the limit of a caller that checks the age of its council itself.
+	NoMaxPinAge time.Duration = math.MaxInt64
+	// maxConfirmationLead is how far the local clock may be behind the time that dates a council file.
+	maxConfirmationLead = time.Hour
 )
 
 // Verifier verifies certificates offline under the latest membership that it
@@ -10,13 +19,49 @@ import (
 type Verifier struct {
 	council  atomic.Pointer[Council]
 	verified HeaderCache
+
+	// pinned is the council that the verifier was given.
+	pinned    *Council
+	maxPinAge time.Duration
+	// staleAt is the Timestamp from which the age of the council file must be checked again.
+	staleAt atomic.Int64
 }
 
-// NewVerifier returns a verifier that trusts council.
+// NewVerifier returns a verifier that trusts council. If that is from LoadCouncil, Verify fails with ErrStalePin once
+// the file has not been confirmed for DefaultMaxPinAge. `bulwark council update` renews it, also for a running verifier.
+// The caller must limit the age of any other council itself, with Council.FindConfirmationTime.
 func NewVerifier(council *Council) *Verifier {
-	verifier := new(Verifier)
+	return NewVerifierWithMaxPinAge(council, DefaultMaxPinAge)
+}
+
+// NewVerifierWithMaxPinAge is NewVerifier with another limit, such as NoMaxPinAge.
+func NewVerifierWithMaxPinAge(council *Council, maxPinAge time.Duration) *Verifier {
+	verifier := &Verifier{pinned: council, maxPinAge: maxPinAge}
 	verifier.council.Store(council)
 	return verifier
+}
+
+// CheckPinAge fails with ErrStalePin if the council file is older than the verifier's limit. Only that
+// file and its Confirmation count, because retired keys could date the transitions of a certificate.
+func (v *Verifier) CheckPinAge() error {
+	path := v.pinned.Path()
+	if path == "" || v.maxPinAge == NoMaxPinAge || int64(TimestampOf(time.Now())) < v.staleAt.Load() {
+		return nil
+	}
+	confirmation, stored := LoadConfirmation(path), v.pinned // in this order, because an update writes the confirmation last
+	if updated, err := LoadCouncil(path); err == nil && updated.ID() == v.pinned.ID() {
+		stored = updated
+	}
+	staleAt := stored.FindConfirmationTime(confirmation, maxConfirmationLead).Add(v.maxPinAge)
+	if !time.Now().Before(staleAt) {
+		return fmt.Errorf("%w: %s has not been confirmed within the last %s; check the clock, and then run `bulwark council update`, or get a current file with its %s file",
+			ErrStalePin, path, v.maxPinAge, ConfirmationSuffix)
+	}
+	if err := v.Follow(stored.Transitions()...); err != nil {
+		return fmt.Errorf("follow %s: %w", path, err)
+	}
+	v.staleAt.Store(int64(TimestampOf(staleAt)))
+	return nil
 }
 
 // Council returns the trust root, including the transitions followed so far.
@@ -36,6 +81,9 @@ func (v *Verifier) Follow(transitions ...Transition) error {
 // Verify checks that the council committed the certificate's entry at its
 // index. It says nothing about the entry's outcome or expiry.
 func (v *Verifier) Verify(certificate *Certificate) error {
+	if err := v.CheckPinAge(); err != nil {
+		return err
+	}
 	if err := v.Follow(certificate.Transitions...); err != nil {
 		return err
 	}
@@ -45,7 +93,7 @@ func (v *Verifier) Verify(certificate *Certificate) error {
 	return v.VerifyHeader(&certificate.CertifiedHeader)
 }
 
-// VerifyHeader checks that the latest membership committed the header.
+// VerifyHeader checks that the latest membership committed the header. Unlike Verify, it does not call CheckPinAge.
 func (v *Verifier) VerifyHeader(certified *CertifiedHeader) error {
 	council, header := v.Council(), &certified.Header
 	if header.CouncilID == council.ID() && header.MembershipHash != council.Membership().Hash() {

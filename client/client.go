@@ -145,7 +145,7 @@ func New(council *certificate.Council, options Options) *Client {
 	options.MaxPinAge = cmp.Or(options.MaxPinAge, DefaultMaxPinAge)
 	c := &Client{
 		options:        options,
-		verifier:       certificate.NewVerifier(council),
+		verifier:       certificate.NewVerifierWithMaxPinAge(council, certificate.NoMaxPinAge),
 		pinnedSequence: len(council.Transitions()),
 		clock:          councilClock{readLocal: options.Clock, startedAt: time.Now(), confirmed: make(chan struct{}), synchronizing: make(chan struct{}, 1)},
 		streamChanged:  make(chan struct{}),

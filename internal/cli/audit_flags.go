@@ -37,7 +37,7 @@ func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audi
 			return f.runOnSource(command, &f.councilFlags, 0, func(reader *audit.Reader) error { return run(command, reader, arguments) })
 		}
 		f.mayFollowToMembership = true
-		if _, err := f.loadCouncil(); err != nil {
+		if _, err := f.loadCouncilOnline(command.Context(), f.timeout); err != nil {
 			return err
 		}
 		councilClient := f.newClient(client.Options{})

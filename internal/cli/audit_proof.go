@@ -167,7 +167,7 @@ func verifyTlogProof(command *cobra.Command, council *certificate.Council, data 
 // verifyInclusionFile verifies a tlog-proof or a certificate.
 func verifyInclusionFile(council *certificate.Council, data []byte) (*audit.Inclusion, error) {
 	if proof, err := certificate.ParseCertificate(data); err == nil {
-		return audit.NewCertifiedInclusion(proof), certificate.NewVerifier(council).Verify(proof)
+		return audit.NewCertifiedInclusion(proof), certificate.NewVerifierWithMaxPinAge(council, certificate.NoMaxPinAge).Verify(proof)
 	}
 	proof, err := certificate.ParseTlogProof(data)
 	if err != nil {

@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"strings"
 	"time"
@@ -16,7 +16,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/pinfile"
-	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
@@ -62,13 +61,19 @@ func newCouncilShowCommand() *cobra.Command {
 	var flags councilFlags
 	command := &cobra.Command{
 		Use:   "show",
-		Short: "Show the council ID and the pinned membership, offline",
-		Args:  cobra.NoArgs,
+		Short: "Show the council ID and the latest known membership, offline",
+		Long: `Show the council ID, and the latest membership in council.json or in the changes that
+your commands have followed. It may have been retired since, so give others its hash
+only from "council update", unless the council has halted.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			council, err := flags.readCouncilFile()
+			pinned, err := flags.readCouncilFile()
 			if err != nil {
 				return err
 			}
+			pin := pinfile.LoadLatestPin(pinned)
+			council := pin.Council
+			warnOfOutdatedMembership(command, pinned, pin)
 			var members strings.Builder
 			for _, member := range council.Membership().Members() {
 				members.WriteString("\n" + changeset.FormatMember(member))
@@ -78,6 +83,17 @@ func newCouncilShowCommand() *cobra.Command {
 	}
 	flags.addPathFlag(command)
 	return command
+}
+
+// warnOfOutdatedMembership says if the file of pinned lacks a change of latest, or if that has no recent confirmation.
+func warnOfOutdatedMembership(command *cobra.Command, pinned *certificate.Council, latest pinfile.Pin) {
+	output, sequence := command.ErrOrStderr(), latest.Council.Membership().Sequence()
+	if fileSequence := pinned.Membership().Sequence(); fileSequence < sequence {
+		fmt.Fprintf(output, "warning: the file ends at membership %d, which is retired; run `bulwark council update` to add membership %d\n", fileSequence, sequence)
+	}
+	if latest.CheckAge(pinfile.GetRenewalAge(pinfile.DefaultMaxAge)) != nil {
+		fmt.Fprintf(output, "warning: membership %d may be retired since %s; give others its hash only from `bulwark council update`\n", sequence, formatTime(latest.ConfirmedAt))
+	}
 }
 
 func newCouncilUpdateCommand() *cobra.Command {
@@ -95,22 +111,27 @@ with leaked retired keys cannot name other members. The time of this confirmatio
 to council.json.confirmed, for --max-pin-age.
 
 The keys of a stale council.json may have leaked, so its update needs --membership with
-the hash that "council show" prints for an administrator's current file.`,
+the hash that this command prints for an administrator. With that hash, one member
+is enough to report the changes.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			pinned, err := flags.loadCouncilToFollow()
 			if err != nil {
 				return err
 			}
+			start := pinned
+			if _, isKnown := pinned.FindMembership(flags.membershipHash); flags.hasMembershipHash() && !isKnown {
+				start = cmp.Or(flags.fetchNamedCouncil(command.Context(), pinned, timeout), pinned)
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			startedAt := time.Now()
-			latest, err := fetchLatestCouncil(ctx, pinned, trustsOneMember, newCommandLogger(command))
+			latest, err := fetchLatestCouncil(ctx, start, trustsOneMember, newCommandLogger(command))
 			if errors.Is(err, trustroot.ErrConflictingSuccessors) {
 				return err
 			}
 			summary := "Pinned the latest membership"
-			if errors.Is(err, errCouncilHalted) {
+			if errors.Is(err, errCouncilHalted) || err != nil && start != pinned {
 				summary, startedAt = "Pinned a later membership, but "+errCouncilHalted.Error(), time.Time{}
 			} else if err != nil {
 				return &exitError{exitUnknown, fmt.Errorf("%w\nif most of the pinned members have been replaced, copy a current council.json or use --trust-one-member", err)}
@@ -137,16 +158,13 @@ var errCouncilHalted = errors.New("too few members have a recent block to confir
 // fetchLatestCouncil polls every member of each membership from pinned on.
 // With errCouncilHalted, it has followed at least one change.
 func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trustsOneMember bool, logger *slog.Logger) (*certificate.Council, error) {
-	dial := func(ctx context.Context, member certificate.Member) (net.Conn, error) {
-		return resolver.DialTCP(ctx, member.APIAddress)
-	}
 	var reports trustroot.Reports
 	return trustroot.Follow(pinned, func(council *certificate.Council) (*certificate.Council, error) {
 		poll := trustroot.Poll{
 			Council: council, Members: council.Membership().Members(), Logger: logger, Reports: &reports,
 			IsTrusted: func(*certificate.Transition) bool { return trustsOneMember },
 			Query: func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
-				return trustroot.QueryMember(ctx, council, member, dial)
+				return trustroot.QueryMember(ctx, council, member, dialMember)
 			},
 		}
 		pollCtx, cancel := context.WithCancelCause(ctx)

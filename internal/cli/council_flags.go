@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/pinfile"
+	"github.com/bulwark-council/bulwark/internal/resolver"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
 // councilFlags are the flags of a command that needs the trust root.
@@ -64,7 +68,33 @@ func (f *councilFlags) readCouncilFile() (*certificate.Council, error) {
 }
 
 // loadCouncil returns the trust root, unless it is older than --max-pin-age and --membership does not name its membership.
-func (f *councilFlags) loadCouncil() (_ *certificate.Council, err error) {
+func (f *councilFlags) loadCouncil() (*certificate.Council, error) {
+	return f.loadCouncilWithTransitions(nil)
+}
+
+// loadCouncilWithTransitions is loadCouncil, and uses transitions if the council file ends before --membership.
+func (f *councilFlags) loadCouncilWithTransitions(transitions []certificate.Transition) (*certificate.Council, error) {
+	return f.loadNamedCouncil(func() *certificate.Council { return trustroot.FollowToHash(f.pinned, f.membershipHash, transitions) })
+}
+
+// loadCouncilOnline is loadCouncil, and asks the members for up to timeout if the council file ends before --membership.
+func (f *councilFlags) loadCouncilOnline(ctx context.Context, timeout time.Duration) (*certificate.Council, error) {
+	return f.loadNamedCouncil(func() *certificate.Council { return f.fetchNamedCouncil(ctx, f.pinned, timeout) })
+}
+
+// fetchNamedCouncil returns pinned with the changes up to --membership, or nil if no member has them.
+func (f *councilFlags) fetchNamedCouncil(ctx context.Context, pinned *certificate.Council, timeout time.Duration) *certificate.Council {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return trustroot.FetchToHash(ctx, pinned, f.membershipHash, dialMember)
+}
+
+func dialMember(ctx context.Context, member certificate.Member) (net.Conn, error) {
+	return resolver.DialTCP(ctx, member.APIAddress)
+}
+
+// loadNamedCouncil is loadCouncil. findNamed returns f.pinned with the changes up to a --membership that it lacks, or nil.
+func (f *councilFlags) loadNamedCouncil(findNamed func() *certificate.Council) (_ *certificate.Council, err error) {
 	if f.maxPinAge <= 0 {
 		return nil, newUsageError("--max-pin-age must be positive, not %v", f.maxPinAge)
 	}
@@ -72,10 +102,15 @@ func (f *councilFlags) loadCouncil() (_ *certificate.Council, err error) {
 	if err != nil {
 		return nil, err
 	}
-	_, isKnown := f.pinned.FindMembership(f.membershipHash)
-	if f.hasMembershipHash() && (isKnown || !f.mayFollowToMembership) {
-		f.pin = pinfile.Pin{Council: f.pinned, ConfirmedAt: time.Now()}
-		return f.pinned, f.checkMembershipHash(f.pinned)
+	if f.hasMembershipHash() {
+		named := f.pinned
+		if _, isKnown := named.FindMembership(f.membershipHash); !isKnown {
+			named = findNamed()
+		}
+		if named != nil || !f.mayFollowToMembership {
+			f.pin = pinfile.Pin{Council: cmp.Or(named, f.pinned), ConfirmedAt: time.Now()}
+			return f.pin.Council, f.checkMembershipHash(f.pin.Council)
+		}
 	}
 	f.pin = pinfile.LoadClientPin(f.pinned, f.maxPinAge)
 	if err := f.pin.CheckAge(f.maxPinAge); err != nil {

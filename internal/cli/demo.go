@@ -150,7 +150,11 @@ func (d *demo) verifyApproval(approval *certificate.Certificate) error {
 	if err := writeOutputFile(path, approval.Encode()); err != nil {
 		return err
 	}
-	report, err := verifyDecision(council, path, demoAction, demoResource, nil)
+	stored, err := readCertificate(path)
+	if err != nil {
+		return err
+	}
+	report, err := verifyDecision(council, stored, path, demoAction, demoResource, nil)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,11 +12,12 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/doctor"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
 func newDoctorCommand() *cobra.Command {
-	flags := sessionFlags{timeout: statusTimeout}
+	flags := sessionFlags{timeout: statusTimeout, cachesMemberships: true}
 	var directory string
 	command := &cobra.Command{
 		Use:   "doctor",
@@ -34,9 +35,14 @@ Exits 1 if a check fails, and 0 if there are only warnings.`,
 				if stored, err = loadMemberCouncil(directory); err != nil {
 					return printFindings(command, []doctor.Finding{{Check: "directory", Level: doctor.LevelFailure, Message: err.Error()}})
 				}
-				flags.councilPath = cmp.Or(flags.councilPath, provision.GetCouncilPath(directory))
 			}
-			council, findings, err := checkRunningCouncil(command, &flags, stored)
+			var council *certificate.Council
+			var findings []doctor.Finding
+			if directory != "" && flags.councilPath == "" {
+				council, findings, err = checkCouncilOfMember(command, &flags, directory, stored)
+			} else {
+				council, findings, err = checkRunningCouncil(command, &flags, stored)
+			}
 			if err != nil {
 				return err
 			}
@@ -44,6 +50,7 @@ Exits 1 if a check fails, and 0 if there are only warnings.`,
 			if directory != "" {
 				findings = append(findings, doctor.CheckMember(command.Context(), directory, council.Membership(), flags.timeout)...)
 				findings = append(findings, doctor.CheckRetiredKeys(directory, council, time.Now())...)
+				findings = append(findings, doctor.CheckNewKeys(directory, council)...)
 			}
 			return printFindings(command, findings)
 		},
@@ -53,16 +60,42 @@ Exits 1 if a check fails, and 0 if there are only warnings.`,
 	return command
 }
 
+// checkCouncilOfMember is checkRunningCouncil with the council file of the member in directory. That file has no confirmation, so it
+// is stale in most councils. BULWARK_COUNCIL then takes its place. The checks of the machine trust no answer, and go on without either.
+func checkCouncilOfMember(command *cobra.Command, flags *sessionFlags, directory string, stored *certificate.Council) (*certificate.Council, []doctor.Finding, error) {
+	flags.councilPath = provision.GetCouncilPath(directory)
+	council, findings, err := checkRunningCouncil(command, flags, stored)
+	if !errors.Is(err, pinfile.ErrStale) {
+		return council, findings, err
+	}
+	if !flags.hasKey() {
+		return stored, []doctor.Finding{keylessFinding}, nil
+	}
+	flags.councilPath = os.Getenv("BULWARK_COUNCIL")
+	if flags.councilPath != "" {
+		council, findings, err = checkRunningCouncil(command, flags, stored)
+	}
+	if errors.Is(err, pinfile.ErrStale) {
+		return stored, []doctor.Finding{{Check: "quorum", Level: doctor.LevelWarning, Message: "not checked: " + err.Error()}}, nil
+	}
+	return council, findings, err
+}
+
+var keylessFinding = doctor.Finding{
+	Check: "quorum", Level: doctor.LevelWarning, Message: "not checked without --key; run `bulwark doctor --key KEY` on a machine that has an administrator's key",
+}
+
+func (f *sessionFlags) hasKey() bool { return f.keyPath != "" || os.Getenv("BULWARK_KEY") != "" }
+
 // checkRunningCouncil returns the latest known council and, if there is a key,
 // the findings from the members' reports. stored is a member's own copy, or nil.
 func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *certificate.Council) (*certificate.Council, []doctor.Finding, error) {
-	if flags.keyPath == "" && os.Getenv("BULWARK_KEY") == "" {
+	if !flags.hasKey() {
 		council, err := flags.loadCouncil()
 		if err == nil && stored != nil {
 			council, err = council.Follow(stored.Transitions()...)
 		}
-		message := "not checked without --key; run `bulwark doctor --key KEY` on a machine that has an administrator's key"
-		return council, []doctor.Finding{{Check: "quorum", Level: doctor.LevelWarning, Message: message}}, err
+		return council, []doctor.Finding{keylessFinding}, err
 	}
 	s, err := flags.openSession(command)
 	if err != nil {

@@ -36,6 +36,7 @@ var exportedFieldPattern = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
 type guardFlags struct{ sessionFlags }
 
 func (f *guardFlags) addTo(command *cobra.Command) {
+	f.keyOutlastsSignal = true
 	f.sessionFlags.addTo(command)
 	_ = command.Flags().MarkHidden("membership") // the flag exists
 }
@@ -65,7 +66,7 @@ type execFlags struct {
 
 func newExecCommand() *cobra.Command {
 	var flags execFlags
-	flags.principalUse, flags.keyOutlastsSignal = principalRequired, true
+	flags.principalUse = principalRequired
 	command := &cobra.Command{
 		Use:   "exec --action ACTION --resource RESOURCE CERTIFICATE -- COMMAND [ARGUMENT...]",
 		Short: "Redeem an approval and run a command once",

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/governance"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
@@ -22,6 +23,13 @@ replaces the member with its ID, or adds one.`,
 	}
 	return newMembershipCommand(command, func(members []certificate.Member, paths []string) ([]certificate.Member, error) {
 		added, err := provision.LoadDescriptors(paths)
+		for i, member := range added {
+			if slices.ContainsFunc(members, func(current certificate.Member) bool {
+				return current.ID == member.ID && current.SigningKey == member.SigningKey
+			}) {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: %s has the keys that member %d already has; after `member rotate`, collect the new member.json\n", codec.EscapeText(paths[i]), member.ID)
+			}
+		}
 		members = slices.DeleteFunc(members, func(member certificate.Member) bool {
 			return slices.ContainsFunc(added, func(other certificate.Member) bool { return other.ID == member.ID })
 		})
@@ -45,7 +53,7 @@ func newRemoveMembersCommand() *cobra.Command {
 }
 
 // newMembershipCommand completes command, so that it proposes the result of
-// applying edit to a copy of the latest members.
+// applying edit to a copy of the latest members, unless that changes nothing.
 func newMembershipCommand(command *cobra.Command, edit func(members []certificate.Member, arguments []string) ([]certificate.Member, error)) *cobra.Command {
 	var guard membershipGuardFlags
 	guard.addTo(command)
@@ -72,6 +80,9 @@ func newMembershipCommand(command *cobra.Command, edit func(members []certificat
 			}
 		}
 		next, err := buildSuccessor(council.Membership())
+		if err == nil && slices.Equal(next.Members(), council.Membership().Members()) && logged == nil {
+			return nil, nil
+		}
 		if err == nil {
 			err = guard.checkChange(s, next)
 		}

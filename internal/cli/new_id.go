@@ -47,7 +47,7 @@ func (f *councilFlags) fetchCouncilTime(ctx context.Context, timeout time.Durati
 	if f.councilPath == "" && os.Getenv("BULWARK_COUNCIL") == "" {
 		return time.Now(), nil
 	}
-	if _, err := f.loadCouncil(); err != nil {
+	if _, err := f.loadCouncilOnline(ctx, timeout); err != nil {
 		return time.Now(), err
 	}
 	councilClient := f.newClient(client.Options{})

@@ -66,7 +66,7 @@ func (f *portalFlags) servePortal(command *cobra.Command) error {
 	if err := f.validate(); err != nil {
 		return err
 	}
-	if _, err := f.loadCouncil(); err != nil {
+	if _, err := f.loadCouncilOnline(command.Context(), defaultTimeout); err != nil {
 		return err
 	}
 	listener, err := openListener(command.Context(), f.address, f.certificatePath, f.tlsKeyPath)

@@ -33,7 +33,7 @@ const (
 
 func newProxyCommand() *cobra.Command {
 	var flags guardFlags
-	flags.principalUse, flags.keyOutlastsSignal = principalAwaited, true
+	flags.principalUse = principalAwaited
 	var address, upstreamText, routesPath, certificatePath, tlsKeyPath, resultDirectory string
 	var upstreamTimeout time.Duration
 	var allowsPlainHTTP bool

@@ -31,7 +31,8 @@ type sessionFlags struct {
 	principal string
 	site      string
 	timeout   time.Duration
-	// cachesConfirmation has the command use a confirmationCache.
+	// cachesMemberships has the command use a confirmationCache, and cachesConfirmation also take the confirmation from it.
+	cachesMemberships  bool
 	cachesConfirmation bool
 	principalUse       principalUse
 	// keyOutlastsSignal lets a key in ssh-agent sign after the first signal, as for the result of an action.
@@ -73,7 +74,7 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if f.keyPath == "" {
 		return nil, newUsageError("--key is required, unless BULWARK_KEY is set")
 	}
-	council, err := f.loadCouncil()
+	council, err := f.loadCouncilOnline(command.Context(), f.timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,8 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 		fmt.Fprintf(command.ErrOrStderr(), "warning: no member is at the site %.80q, so none is preferred; the sites are %q\n", options.Site, sites)
 	}
 	s := &session{command: command, flags: f, key: key, timedKey: &timedKey{RequestSigner: key}}
-	if f.cachesConfirmation {
+	if f.cachesMemberships {
+		s.confirmationCache.omitsConfirmation = !f.cachesConfirmation
 		s.client = s.confirmationCache.newClient(&f.councilFlags, options)
 	} else {
 		s.client = f.newClient(options)

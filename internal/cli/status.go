@@ -64,7 +64,7 @@ type memberReport struct {
 }
 
 func newStatusCommand() *cobra.Command {
-	flags := sessionFlags{timeout: statusTimeout}
+	flags := sessionFlags{timeout: statusTimeout, cachesMemberships: true}
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of every member",

@@ -75,6 +75,7 @@ type submitFlags struct {
 }
 
 func (f *submitFlags) addTo(command *cobra.Command) {
+	f.cachesMemberships = true
 	f.principalUse = principalRequired
 	f.sessionFlags.addTo(command)
 	f.outputFlag.addTo(command)

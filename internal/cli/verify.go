@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -36,11 +37,16 @@ Exit codes: 0 approved, 1 invalid, expired or for another action, resource or pa
 			if err != nil {
 				return err
 			}
-			council, err := flags.loadCouncil()
-			if err != nil {
+			proof, readErr := readCertificate(arguments[0])
+			var transitions []certificate.Transition
+			if readErr == nil {
+				transitions = proof.Transitions
+			}
+			council, err := flags.loadCouncilWithTransitions(transitions)
+			if err := cmp.Or(err, readErr); err != nil {
 				return err
 			}
-			report, err := verifyDecision(council, arguments[0], action, resource, checks)
+			report, err := verifyDecision(council, proof, arguments[0], action, resource, checks)
 			if err != nil {
 				return err
 			}
@@ -67,14 +73,10 @@ func warnOfUncheckedScope(command *cobra.Command, flagNames ...string) {
 	}
 }
 
-// verifyDecision verifies the certificate file at path. An empty action or
+// verifyDecision verifies proof, which is from the file at path. An empty action or
 // resource matches any.
-func verifyDecision(council *certificate.Council, path, action, resource string, checks []enforce.Check) (*decisionReport, error) {
-	proof, err := readCertificate(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := certificate.NewVerifier(council).Verify(proof); err != nil {
+func verifyDecision(council *certificate.Council, proof *certificate.Certificate, path, action, resource string, checks []enforce.Check) (*decisionReport, error) {
+	if err := certificate.NewVerifierWithMaxPinAge(council, certificate.NoMaxPinAge).Verify(proof); err != nil {
 		return nil, fmt.Errorf("invalid certificate %s: %w", path, err)
 	}
 	entry, err := certificate.ParseEntry(proof.Entry)

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -26,4 +27,22 @@ func CheckRetiredKeys(path string, council *certificate.Council, now time.Time) 
 			generation.GetSigningKeyPath(path))
 	}
 	return retired.findings
+}
+
+// CheckNewKeys warns if the member in the directory at path has newer keys than those in force, so that its rotation is unfinished.
+func CheckNewKeys(path string, council *certificate.Council) []Finding {
+	generations, _ := memberdir.LoadKeyGenerations(path) // CheckMember reports the error
+	isInForce := func(generation memberdir.KeyGeneration) bool {
+		return slices.ContainsFunc(council.Membership().Members(), func(member certificate.Member) bool {
+			return member.TransportKey == certificate.PublicKeyOf(generation.TransportKey)
+		})
+	}
+	if !slices.ContainsFunc(generations, isInForce) {
+		return nil // the machine is no member
+	}
+	unfinished := check{name: "new-keys"}
+	if newest := slices.MaxFunc(generations, func(a, b memberdir.KeyGeneration) int { return a.Number - b.Number }); !isInForce(newest) {
+		unfinished.add(LevelWarning, "%s is not in force; propose this directory's member.json with `bulwark governance put-members`", newest.GetSigningKeyPath(path))
+	}
+	return unfinished.findings
 }

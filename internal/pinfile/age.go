@@ -1,7 +1,6 @@
 package pinfile
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,13 +9,13 @@ import (
 
 const (
 	// DefaultMaxAge is the default limit on the time since a Pin was confirmed.
-	DefaultMaxAge = 30 * 24 * time.Hour
+	DefaultMaxAge = certificate.DefaultMaxPinAge
 	// maxRenewalAge is the age above which a confirmation replaces the recorded one.
 	maxRenewalAge = time.Hour
 )
 
 // ErrStale means that a Pin is older than its limit.
-var ErrStale = errors.New("stale pin")
+var ErrStale = certificate.ErrStalePin
 
 // Pin is a trust root with its age. Whoever has collected retired keys can hide
 // later memberships, so only a recent confirmation shows that its own is not retired.
@@ -35,23 +34,14 @@ func GetRenewalAge(maxAge time.Duration) time.Duration { return min(maxRenewalAg
 // NewPin dates council by confirmation or by the start of its latest membership,
 // whichever is later. A time that is over maxLead in the future does not count.
 func NewPin(council *certificate.Council, confirmation Confirmation, maxLead time.Duration) Pin {
-	pin, candidates := Pin{Council: council}, []time.Time{getMembershipStart(council)}
-	if _, found := council.FindMembership(confirmation.MembershipHash); found {
-		pin.isRecorded = true
-		candidates = append(candidates, confirmation.Time)
-	}
-	for _, candidate := range candidates {
-		if candidate.After(pin.ConfirmedAt) && time.Until(candidate) <= maxLead {
-			pin.ConfirmedAt = candidate
-		}
-	}
-	return pin
+	_, isRecorded := council.FindMembership(confirmation.MembershipHash)
+	return Pin{Council: council, ConfirmedAt: council.FindConfirmationTime(confirmation, maxLead), isRecorded: isRecorded}
 }
 
 // NewClientPin is NewPin for a user's machine, whose clock may be far behind the council's.
 func NewClientPin(council *certificate.Council, confirmation Confirmation, maxAge time.Duration) Pin {
 	pin, now := NewPin(council, confirmation, maxAge), time.Now()
-	if getMembershipStart(council).After(now) {
+	if council.GetMembershipStart().After(now) {
 		pin.ConfirmedAt = now
 	}
 	return pin
@@ -75,11 +65,14 @@ func LoadClientPin(pinned *certificate.Council, maxAge time.Duration) Pin {
 	return pin
 }
 
-func getMembershipStart(council *certificate.Council) time.Time {
-	if transitions := council.Transitions(); len(transitions) > 0 {
-		return transitions[len(transitions)-1].Header.Time.Time()
+// LoadLatestPin returns pinned with the membership changes in the user's Cache, at any age.
+func LoadLatestPin(pinned *certificate.Council) Pin {
+	council, confirmation := FindCache(pinned).Load()
+	pin := NewClientPin(council, confirmation, DefaultMaxAge)
+	if stored := NewClientPin(council, LoadConfirmation(pinned.Path()), DefaultMaxAge); stored.ConfirmedAt.After(pin.ConfirmedAt) {
+		return stored
 	}
-	return council.Genesis().Time.Time()
+	return pin
 }
 
 // CheckAge returns an error that matches ErrStale if the pin is older than maxAge.

@@ -47,13 +47,13 @@ func (c Cache) Load() (*certificate.Council, Confirmation) {
 	return council, confirmation
 }
 
-// Store records that the members confirmed the membership of latest at confirmedAt.
+// Store records that the members confirmed the membership of latest at confirmedAt. If that is zero, it records only the membership changes.
 func (c Cache) Store(latest *certificate.Council, confirmedAt time.Time) error {
 	if c.path == "" {
 		return errors.New("the user has no cache directory; set XDG_CACHE_HOME")
 	}
 	// A clock from before the council existed is wrong, and its correction would make the pin stale.
-	if confirmedAt.Before(latest.Genesis().Time.Time().Add(-maxRenewalAge)) {
+	if !confirmedAt.IsZero() && confirmedAt.Before(latest.Genesis().Time.Time().Add(-maxRenewalAge)) {
 		return nil
 	}
 	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {

@@ -19,26 +19,17 @@ import (
 )
 
 const (
-	// ConfirmationSuffix is added to the path of a council file. Released programs refuse a new key in the file itself.
-	ConfirmationSuffix = ".confirmed"
+	// ConfirmationSuffix is added to the path of a council file.
+	ConfirmationSuffix = certificate.ConfirmationSuffix
 	lockSuffix         = ".lock"
 	lockTimeout        = time.Second
 )
 
 // Confirmation records that a membership was the latest at a time.
-type Confirmation struct {
-	MembershipHash certificate.Hash `json:"membership_hash"`
-	Time           time.Time        `json:"time"`
-}
+type Confirmation = certificate.Confirmation
 
 // LoadConfirmation returns the record beside the council file at path. It is zero if that is missing or damaged.
-func LoadConfirmation(path string) (confirmation Confirmation) {
-	data, err := os.ReadFile(resolvePath(path) + ConfirmationSuffix)
-	if err != nil || json.Unmarshal(data, &confirmation) != nil {
-		return Confirmation{}
-	}
-	return confirmation
-}
+func LoadConfirmation(path string) Confirmation { return certificate.LoadConfirmation(path) }
 
 // Store durably adds the transitions of latest to the council file at path, or creates it. Unless
 // confirmedAt is zero, it records that as the time at which the members confirmed latest.
@@ -73,7 +64,7 @@ func Store(path string, latest *certificate.Council, confirmedAt time.Time) (_ *
 		}
 	}
 	if hash := latest.Membership().Hash(); !confirmedAt.IsZero() && hash == updated.Membership().Hash() {
-		return updated, writeJSON(path+ConfirmationSuffix, Confirmation{hash, confirmedAt.UTC()})
+		return updated, writeJSON(path+ConfirmationSuffix, Confirmation{MembershipHash: hash, Time: confirmedAt.UTC()})
 	}
 	return updated, nil
 }

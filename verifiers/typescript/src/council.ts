@@ -7,6 +7,8 @@ import { createMembership, readMembership, type Member, type Membership } from "
 export interface Council {
   id: Buffer;
   latestMembership: Membership;
+  /** The time at which the latest membership took effect, in microseconds. */
+  membershipStart: bigint;
   /** The hashes of the latest membership and all earlier ones. */
   membershipHashes: Buffer[];
 }
@@ -23,7 +25,7 @@ export function followTransition(council: Council, { certifiedHeader, next }: Re
   ensure(next.sequence === sequence + 1n, `transition leads from sequence ${sequence} to ${next.sequence}`);
   ensure(header.isSealed && header.nextMembershipHash.equals(next.hash), "transition header does not install its membership");
   verifyHeader(certifiedHeader, council.id, council.latestMembership);
-  return { id: council.id, latestMembership: next, membershipHashes: [...council.membershipHashes, next.hash] };
+  return { id: council.id, latestMembership: next, membershipStart: header.time, membershipHashes: [...council.membershipHashes, next.hash] };
 }
 
 /** Decodes UTF-8 with an optional byte order mark, or UTF-16 with one. */
@@ -101,16 +103,17 @@ function parseGenesis(value: unknown): Council {
   ensure(sequence === 0n, "genesis.membership.sequence is not 0");
   const sortedMembers = parseArray(members, "genesis.membership.members").map(parseMember).sort((a, b) => a.id - b.id);
   const membership = createMembership(sequence, sortedMembers);
+  const time = parseUint(genesis.time_us, "genesis.time_us", 63n);
   const id = hashBytes(
     "bulwark/genesis/v1\0",
     encodeString(parseString(genesis.name, "genesis.name", /^[A-Za-z0-9][A-Za-z0-9 ._/-]{0,127}$/)),
-    encodeUint(parseUint(genesis.time_us, "genesis.time_us", 63n), 8),
+    encodeUint(time, 8),
     membership.hash,
     encodeUint(parseUint(genesis.log_size, "genesis.log_size", 64n), 8),
     parseHash(genesis.root, "genesis.root"),
     parseHash(genesis.predecessor ?? "0".repeat(64), "genesis.predecessor"),
   );
-  return { id, latestMembership: membership, membershipHashes: [membership.hash] };
+  return { id, latestMembership: membership, membershipStart: time, membershipHashes: [membership.hash] };
 }
 
 function parseTransition(value: unknown) {
@@ -119,7 +122,7 @@ function parseTransition(value: unknown) {
   return parseExactly(bytes, readTransition);
 }
 
-/** Parses the contents of council.json and follows its transitions. */
+/** Parses the contents of council.json and follows its transitions. Unlike `loadCouncil`, it accepts a file of any age. */
 export function parseCouncil(file: Buffer): Council {
   const root = parseObject(parseJson(file), "council file", "version", "council_id", "genesis", "transitions");
   ensure(root.version === 1n, "council file version is not 1");

@@ -12,6 +12,7 @@ import { fileURLToPath } from "node:url";
 import { concatBytes, InvalidError } from "../src/bytes.js";
 import { verifyCertificate } from "../src/certificate.js";
 import { parseCouncil } from "../src/council.js";
+import { loadCouncil } from "../src/pin.js";
 
 const repositoryRoot = fileURLToPath(new URL("../../../..", import.meta.url));
 const cliPath = fileURLToPath(new URL("../src/cli.js", import.meta.url));
@@ -89,6 +90,28 @@ test("forms of the council file and of the flags", (context) => {
     writeFileSync(councilPath, contents);
     assertVerifiersAgree(approval, expectedCode);
   }
+});
+
+test("age of the council file", async (context) => {
+  obtainCertificate("eng-0000", "request", ...floodgateFlags, "--context", "percent=20");
+  const verifyFile = (...flags: string[]) => spawnSync(process.execPath, [cliPath, "verify", ...flags, councilPath, certificatePath]).status;
+  const hash = JSON.parse(runBulwark("council", "show").stdout).membership_hash;
+  await setTimeout(1100);
+  assert.deepEqual([verifyFile("--max-pin-age", "1s"), verifyFile("--max-pin-age", "1h"), verifyFile("--max-pin-age", "1")], [1, 0, 2]);
+  assert.deepEqual([verifyFile("--max-pin-age", "1s", "--membership", hash), verifyFile("--membership", "0".repeat(64))], [0, 1]);
+
+  const dayMilliseconds = 86_400_000;
+  const now = Date.now() + 31 * dayMilliseconds;
+  context.mock.method(Date, "now", () => now);
+  context.after(() => rmSync(`${councilPath}.confirmed`));
+  assert.throws(() => loadCouncil(councilPath), /stale pin/);
+  const writeConfirmation = (membership_hash: string, time: number) => writeFileSync(`${councilPath}.confirmed`, JSON.stringify({ membership_hash, time: new Date(time) }));
+  for (const [membershipHash, time] of [[hash, now + dayMilliseconds], ["0".repeat(64), now]] as const) {
+    writeConfirmation(membershipHash, time);
+    assert.throws(() => loadCouncil(councilPath), /stale pin/);
+  }
+  writeConfirmation(hash, now - 29 * dayMilliseconds);
+  loadCouncil(councilPath);
 });
 
 test("the request's own signature", () => {

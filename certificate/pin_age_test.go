@@ -1,0 +1,53 @@
+package certificate_test
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
+	var genesis, rotated *certificate.Council
+	var retired, latest *certificate.Certificate
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		retired = apitest.Submit(t, c, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved).Certificate
+		council.RotateKeys()
+		latest = apitest.Submit(t, c, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved).Certificate
+		genesis, rotated = council.Pinned, council.Latest()
+	})
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(genesis.Genesis().Time.Time()))
+		path := filepath.Join(t.TempDir(), "council.json")
+		require.Value(pinfile.Store(path, genesis, time.Time{}))
+		pinned := require.Value(certificate.LoadCouncil(path))
+		verifier := certificate.NewVerifier(pinned)
+		checkVerification := func(proof *certificate.Certificate, expected error) {
+			t.Helper()
+			if err := verifier.Verify(proof); !errors.Is(err, expected) {
+				t.Fatalf("got %v, expected %v", err, expected)
+			}
+		}
+		checkVerification(retired, nil)
+		time.Sleep(client.DefaultMaxPinAge + time.Hour)
+		checkVerification(retired, client.ErrStalePin)
+		checkVerification(latest, client.ErrStalePin)
+		require.NoError(t, certificate.NewVerifierWithMaxPinAge(pinned, 2*client.DefaultMaxPinAge).Verify(retired))
+
+		require.Value(pinfile.Store(path, genesis, time.Now().Add(24*time.Hour)))
+		checkVerification(retired, client.ErrStalePin)
+
+		// A running verifier reads the renewed files, with their membership change.
+		require.Value(pinfile.Store(path, rotated, time.Now()))
+		checkVerification(retired, certificate.ErrSupersededMembership)
+		checkVerification(latest, nil)
+	})
+}

@@ -1,0 +1,23 @@
+package enforcement
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestVerifyWithoutAnActionAcceptsNoApproval(t *testing.T) {
+	c, path := startCouncil(t, provision.Options{}), filepath.Join(t.TempDir(), "approval.cert")
+	require.NoError(t, os.WriteFile(path, c.approveOpening().Encode(), 0o600))
+	var wrongAnswer error
+	if exec.CommandContext(t.Context(), counciltest.BuildBinary(t), "verify", "--council", provision.GetCouncilPath(c.Directory), path).Run() == nil {
+		wrongAnswer = errors.New("verify exits 0 for an approval of any action")
+	}
+	require.ExpectFailure(t, "any action", wrongAnswer)
+}
