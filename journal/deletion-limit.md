@@ -32,6 +32,7 @@ That cutoff moves with each block, so it is rounded down to a day: members that 
   The start now moves by 16 segments at a time. If the limit falls, the minimum index falls back to the start, so that the kept segments are repaired again.
 - **A new member did not know where the log starts.** After a raise, the first snapshot may be far later than the limit for years. Taking one's own first snapshot let
   [one peer choose](bugs/storage/start-under-a-hold.md). With 2f + 1 answers, the (f + 1)-th lowest claim is one that an honest peer has reached, and from which an honest peer has the log.
+  At first every peer answered with its minimum index. Over f members that joined together then kept each other at 0, so a peer with a gap now gives no answer.
 
 ## What remains
 

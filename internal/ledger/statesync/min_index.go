@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
 )
@@ -54,4 +55,17 @@ func selectMinIndex(claims []uint64, faultLimit int) uint64 {
 	}
 	slices.Sort(claims)
 	return claims[min(faultLimit, len(claims)-faultLimit-1)]
+}
+
+// writeMinIndex gives no answer while a segment is missing, so that members that join together do not keep each other at index 0.
+func (s *Server) writeMinIndex(output io.Writer) error {
+	store := s.ledger.Store
+	if _, hasGap := store.FindFirstMissingIndex(); hasGap {
+		return errUnavailable
+	}
+	minIndex := store.GetMinIndex()
+	if store.HasSegmentBefore(minIndex) { // a hold may still stop that deletion
+		minIndex = store.GetStart().LogSize
+	}
+	return writeChunk(output, chunkData, binary.BigEndian.AppendUint64(nil, minIndex))
 }

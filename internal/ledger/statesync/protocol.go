@@ -42,7 +42,7 @@ const (
 	requestKeptSnapshot
 	// requestEdge returns the hashes of a logstore.Edge at the log size first.
 	requestEdge
-	// requestMinIndex returns the index of the first entry that the peer keeps.
+	// requestMinIndex returns the index of the entry from which the peer has the whole log. A peer with a gap has none.
 	requestMinIndex
 	requestKindLimit
 )

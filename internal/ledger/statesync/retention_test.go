@@ -154,3 +154,33 @@ func TestFaultyPeersCannotMoveTheSelectedMinIndex(t *testing.T) {
 		require.Equal(t, fmt.Sprint("the selection of ", test.claims), selectMinIndex(test.claims, 1), test.expected)
 	}
 }
+
+func TestMembersThatJoinTogetherUnderAHoldFindTheStart(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 7)
+	retainedIndex := h.GrowUntilExpiry()
+	h.DeleteExpired(h.Source)
+	h.Govern(certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"}).GrowKept(20)
+	other := h.OpenLedger(memdisk.New(2), ledgertest.TestSnapshotLag)
+	require.NoError(t, newNetwork(t, h.Source).newClient(other).CatchUp(newTestContext(t)))
+	n, otherServer := newNetwork(t, h.Source), NewServer(other, 1<<40)
+	for _, id := range []certificate.MemberID{4, 5, 6} {
+		n.behaviors[id] = func(stream net.Conn, r request, honest [][]byte) {
+			if r.kind == requestMinIndex {
+				honest = listChunks(otherServer, r)
+			}
+			writeResponse(stream, honest)
+		}
+	}
+	local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+	joinAfterDeletion(t, n.newClient(local))
+	h.CheckRetained(local, retainedIndex)
+}
+
+func TestPeerClaimsNoStartThatAHoldCanStillPrevent(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(200)
+	require.NoError(t, h.Source.Store.SetMinIndex(400))
+	chunks := listChunks(NewServer(h.Source, 1<<40), request{kind: requestMinIndex})
+	require.Equal(t, "the claimed index", binary.BigEndian.Uint64(chunks[0]), 0)
+}

@@ -101,7 +101,7 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 	case requestEdge:
 		return s.writeEdge(ctx, r.first, output)
 	case requestMinIndex:
-		return writeChunk(output, chunkData, binary.BigEndian.AppendUint64(nil, store.GetMinIndex()))
+		return s.writeMinIndex(output)
 	default:
 		stored, err := s.ledger.ReadSnapshot()
 		if err != nil {
