@@ -6,8 +6,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 func newGetCommand() *cobra.Command {
