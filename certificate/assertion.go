@@ -3,7 +3,6 @@ package certificate
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -164,28 +163,6 @@ func (k PrincipalKey) checkAssertion(message []byte, assertion *Assertion) (clie
 		return nil, errors.New("the passkey signed without verifying its user")
 	}
 	return assertion.ClientDataJSON, checkClientData(assertion.ClientDataJSON, NewChallenge(message), k.Origin())
-}
-
-// checkClientData is the limited verification algorithm of the WebAuthn specification. It compares a prefix
-// and parses no JSON, so its result cannot depend on a parser's version, duplicate keys or their case.
-func checkClientData(clientData []byte, challenge Hash, origin string) error {
-	for _, field := range [...]struct{ name, text string }{
-		{"type", `{"type":"webauthn.get"`},
-		{"challenge", `,"challenge":"` + base64.RawURLEncoding.EncodeToString(challenge[:]) + `"`},
-		{"origin", `,"origin":"` + origin + `"`},
-	} {
-		rest, isFound := bytes.CutPrefix(clientData, []byte(field.text))
-		if !isFound {
-			return fmt.Errorf("the passkey signed another %s: its client data has %.120q, expected %q", field.name, clientData, field.text)
-		}
-		clientData = rest
-	}
-	// Level 1 has no crossOrigin, so a browser may end the object here.
-	const sameOrigin = `,"crossOrigin":false`
-	if rest := string(clientData); rest != "}" && rest != sameOrigin+"}" && !bytes.HasPrefix(clientData, []byte(sameOrigin+",")) {
-		return fmt.Errorf("the passkey signed in a frame of another origin: its client data ends with %.120q", clientData)
-	}
-	return nil
 }
 
 // ParseWebAuthnSignature converts the signature of an AuthenticatorAssertionResponse, which for P-256 is in ASN.1 DER.

@@ -25,6 +25,10 @@ func listPasskeyCases() []passkeyCase {
 	replaceClientData := func(old, replacement string) func(*authenticator) {
 		return func(a *authenticator) { a.ClientDataFormat = strings.Replace(a.ClientDataFormat, old, replacement, 1) }
 	}
+	sortKeys := func(replacements ...string) func(*authenticator) {
+		const sorted = `{"challenge":"%s","crossOrigin":false,"origin":"` + portalOrigin + `","type":"webauthn.get"}`
+		return func(a *authenticator) { a.ClientDataFormat = strings.NewReplacer(replacements...).Replace(sorted) }
+	}
 	return []passkeyCase{
 		{"unchanged", func(*authenticator) {}, ""},
 		{"further fields", replaceClientData("false}", `false,"other":"text"}`), ""},
@@ -42,6 +46,17 @@ func listPasskeyCases() []passkeyCase {
 		{"user not verified", func(a *authenticator) { a.Flags = certificate.FlagUserPresent }, "without verifying"},
 		{"user not present", func(a *authenticator) { a.Flags = certificate.FlagUserVerified }, "without a touch"},
 		{"other key", func(a *authenticator) { a.Key = authenticatortest.NewPasskey("other", portalOrigin).Key }, "does not verify"},
+		{"escaped slashes", replaceClientData("https://", `https:\/\/`), ""},
+		{"further key without crossOrigin", replaceClientData(`"crossOrigin":false`, `"androidPackageName":"com.android.chrome"`), ""},
+		{"sorted keys", sortKeys(), ""},
+		{"sorted keys of a registration", sortKeys("webauthn.get", "webauthn.create"), "another type"},
+		{"sorted keys and a longer challenge", sortKeys("%s", "%sAA"), "another challenge"},
+		{"sorted keys and a subdomain", sortKeys("https://", "https://login."), "another origin"},
+		{"sorted keys in a frame", sortKeys("false", "true"), "in a frame"},
+		{"sorted keys and a top origin", sortKeys(`"crossOrigin":false`, `"topOrigin":"https://other.example"`), "in a frame"},
+		{"sorted keys and two origins", sortKeys(`"origin"`, `"origin":"https://other.example","origin"`), "twice"},
+		{"sorted keys and a nested origin", sortKeys(`"origin"`, `"a":{"origin"`, `,"type"`, `},"type"`), "not supported"},
+		{"sorted keys and a line break", sortKeys("}", "}\n"), "not supported"},
 	}
 }
 

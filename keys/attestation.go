@@ -98,7 +98,7 @@ func checkKeySize(parsed *x509.Certificate) error {
 	return nil
 }
 
-// verifyChain checks the statement, which is in the packed format of WebAuthn, and returns the chain from its certificate to a root.
+// verifyChain checks the statement, which is in the packed or the fido-u2f format of WebAuthn, and returns the chain from its certificate to a root.
 func (a *Attestation) verifyChain(key certificate.PrincipalKey) ([]*x509.Certificate, error) {
 	var statement struct {
 		Magic                                     string
@@ -119,15 +119,35 @@ func (a *Attestation) verifyChain(key certificate.PrincipalKey) ([]*x509.Certifi
 	if err := cbor.Unmarshal(statement.AuthenticatorData, &authenticatorData); err != nil {
 		return nil, fmt.Errorf("parse the attestation's authenticator data: %w", err)
 	}
-	if attested, err := parseAttestedKey(authenticatorData, key.RelyingPartyID()); err != nil || attested != key {
+	attested, err := parseAttestedKey(authenticatorData, key.RelyingPartyID())
+	if err != nil || attested.key != key {
 		return nil, errors.Join(fmt.Errorf("the attestation is not that of key %s", key.Fingerprint()), err)
 	}
 	algorithm := map[x509.PublicKeyAlgorithm]x509.SignatureAlgorithm{x509.ECDSA: x509.ECDSAWithSHA256, x509.RSA: x509.SHA256WithRSA, x509.Ed25519: x509.PureEd25519}
-	challengeHash := sha256.Sum256(a.Challenge)
-	if err := leaf.CheckSignature(algorithm[leaf.PublicKeyAlgorithm], slices.Concat(authenticatorData, challengeHash[:]), statement.Signature); err != nil {
-		return nil, fmt.Errorf("the attestation's signature does not verify with this challenge: %w", err)
+	for _, message := range a.listSignedMessages(authenticatorData, attested) {
+		err = leaf.CheckSignature(algorithm[leaf.PublicKeyAlgorithm], message, statement.Signature)
+		if err == nil {
+			return a.findChain(leaf)
+		}
 	}
-	return a.findChain(leaf)
+	return nil, fmt.Errorf("the attestation's signature does not verify with this challenge: %w", err)
+}
+
+// listSignedMessages returns what the authenticator may have signed, since ssh-keygen records neither the format nor its own version.
+// Each message covers the application and the key.
+func (a *Attestation) listSignedMessages(authenticatorData []byte, attested attestedKey) (messages [][]byte) {
+	challengeHash := sha256.Sum256(a.Challenge)
+	clientDataHashes := [][]byte{challengeHash[:]}
+	if len(a.Challenge) == sha256.Size { // OpenSSH 8.4 to 8.6 pass the challenge itself as the hash
+		clientDataHashes = append(clientDataHashes, a.Challenge)
+	}
+	for _, clientDataHash := range clientDataHashes {
+		messages = append(messages, slices.Concat(authenticatorData, clientDataHash))
+		if attested.point != nil { // the format fido-u2f
+			messages = append(messages, slices.Concat([]byte{0}, authenticatorData[:sha256.Size], clientDataHash, attested.credentialID, attested.point))
+		}
+	}
+	return messages
 }
 
 func (a *Attestation) findChain(leaf *x509.Certificate) ([]*x509.Certificate, error) {
@@ -151,8 +171,15 @@ func (a *Attestation) findChain(leaf *x509.Certificate) ([]*x509.Certificate, er
 	return chains[0], nil
 }
 
+type attestedKey struct {
+	key          certificate.PrincipalKey
+	credentialID []byte
+	// point is the uncompressed point of a P-256 key, and otherwise nil.
+	point []byte
+}
+
 // parseAttestedKey returns the FIDO key that authenticatorData has created for application.
-func parseAttestedKey(authenticatorData []byte, application string) (certificate.PrincipalKey, error) {
+func parseAttestedKey(authenticatorData []byte, application string) (attested attestedKey, err error) {
 	const flagAttestedCredential, counterSize, modelIDSize = 1 << 6, 4, 16
 	applicationHash := sha256.Sum256([]byte(application))
 	rest, isForApplication := bytes.CutPrefix(authenticatorData, applicationHash[:])
@@ -160,23 +187,26 @@ func parseAttestedKey(authenticatorData []byte, application string) (certificate
 	var flags uint8
 	var credentialID cryptobyte.String
 	if !isForApplication || !input.ReadUint8(&flags) || flags&flagAttestedCredential == 0 || !input.Skip(counterSize+modelIDSize) || !input.ReadUint16LengthPrefixed(&credentialID) {
-		return certificate.PrincipalKey{}, fmt.Errorf("its authenticator data has no key for the application %q", application)
+		return attested, fmt.Errorf("its authenticator data has no key for the application %q", application)
 	}
 	var coseKey struct {
 		X []byte `cbor:"-2,keyasint"`
 		Y []byte `cbor:"-3,keyasint"`
 	}
 	if _, err := cbor.UnmarshalFirst(input, &coseKey); err != nil {
-		return certificate.PrincipalKey{}, fmt.Errorf("parse its key: %w", err)
+		return attested, fmt.Errorf("parse its key: %w", err)
 	}
 	var publicKey crypto.PublicKey = ed25519.PublicKey(coseKey.X)
 	if coseKey.Y != nil {
 		const uncompressedPrefix = 4
-		parsed, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), slices.Concat([]byte{uncompressedPrefix}, coseKey.X, coseKey.Y))
+		attested.point = slices.Concat([]byte{uncompressedPrefix}, coseKey.X, coseKey.Y)
+		parsed, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), attested.point)
 		if err != nil {
-			return certificate.PrincipalKey{}, fmt.Errorf("parse its key: %w", err)
+			return attested, fmt.Errorf("parse its key: %w", err)
 		}
 		publicKey = parsed
 	}
-	return certificate.NewFIDOKey(publicKey, application)
+	attested.credentialID = credentialID
+	attested.key, err = certificate.NewFIDOKey(publicKey, application)
+	return attested, err
 }

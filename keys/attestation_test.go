@@ -1,10 +1,15 @@
 package keys_test
 
 import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/authenticatortest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/keys"
@@ -32,4 +37,18 @@ func TestAttestationProvesOneKeyUnderOneRoot(t *testing.T) {
 	requireError("no chain to the maker's root")(keys.NewAttestation(key, statement, challenge, nil))
 	requireError("no chain to the maker's root")(keys.NewAttestation(key, authenticatortest.NewMaker("Maker").Attest(key.String(), challenge), challenge, maker.RootPEM))
 	requireError("not in the format")(keys.NewAttestation(key, statement[1:], challenge, maker.RootPEM))
+}
+
+func TestAttestationOfU2FOrOfAnEarlierOpenSSHProvesItsKey(t *testing.T) {
+	privateKey := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	key, challenge := require.Value(certificate.NewFIDOKey(privateKey.Public(), "ssh:")), bytes.Repeat([]byte{1}, 32)
+	for _, format := range []struct{ isU2F, omitsHash bool }{{true, false}, {false, true}, {true, true}} {
+		maker := authenticatortest.NewMaker("Maker")
+		maker.IsU2F, maker.OmitsHash = format.isU2F, format.omitsHash
+		statement := maker.Attest(key.String(), challenge)
+		require.Value(keys.VerifyAttestation(key, require.Value(keys.NewAttestation(key, statement, challenge, maker.RootPEM)).Encode()))
+		if _, err := keys.NewAttestation(key, statement, make([]byte, 32), maker.RootPEM); err == nil {
+			t.Errorf("the attestation in the format %+v verifies with another challenge", format)
+		}
+	}
 }

@@ -34,13 +34,31 @@ export function parsePrincipalKey(text: string): PrincipalKey {
   });
 }
 
-/** Compares a prefix, as the limited verification algorithm of WebAuthn does, so that no JSON parser decides the result. */
-function checkClientData(clientData: Buffer, message: Buffer, origin: string): void {
-  const prefix = `{"type":"webauthn.get","challenge":"${hashBytes(message).toString("base64url")}","origin":"${origin}"`;
-  const text = clientData.toString("latin1");
-  ensure(text.startsWith(prefix), "the passkey signed another type, challenge or origin");
+/** A key, and a boolean or a string of printable ASCII whose only escape is that of a slash. */
+const flatMember = String.raw`"([A-Za-z0-9_]+)":(true|false|"(?:[ !#-\[\]-~]|\\/)*")`;
+const flatObject = new RegExp(String.raw`^\{${flatMember}(?:,${flatMember})*\}$`);
+
+/** Compares a prefix, as the limited verification algorithm of WebAuthn does. */
+function isStandardClientData(text: string, challenge: string, origin: string): boolean {
+  const prefix = `{"type":"webauthn.get","challenge":"${challenge}","origin":"${origin}"`;
   const rest = text.slice(prefix.length);
-  ensure(rest === "}" || rest === ',"crossOrigin":false}' || rest.startsWith(',"crossOrigin":false,'), "the passkey signed in a frame of another origin");
+  return text.startsWith(prefix) && (rest === "}" || rest === ',"crossOrigin":false}' || rest.startsWith(',"crossOrigin":false,'));
+}
+
+/** Accepts the standard serialization, or a flat object with the same values. No JSON parser decides the result. */
+function checkClientData(clientData: Buffer, message: Buffer, origin: string): void {
+  const text = clientData.toString("latin1");
+  const challenge = hashBytes(message).toString("base64url");
+  if (isStandardClientData(text, challenge, origin)) return;
+  ensure(flatObject.test(text), "the passkey's client data is neither in the standard serialization nor a flat object");
+  const values = new Map<string, string>();
+  for (const [, key = "", value = ""] of text.matchAll(new RegExp(flatMember, "g"))) {
+    ensure(!values.has(key), "the passkey's client data has a key twice");
+    values.set(key, value.replaceAll("\\/", "/"));
+  }
+  const isExpected = values.get("type") === '"webauthn.get"' && values.get("challenge") === `"${challenge}"` && values.get("origin") === `"${origin}"`;
+  ensure(isExpected, "the passkey signed another type, challenge or origin");
+  ensure((values.get("crossOrigin") ?? "false") === "false" && !values.has("topOrigin"), "the passkey signed in a frame of another origin");
 }
 
 /** Checks the assertion of a FIDO key or a passkey, and returns the bytes that the authenticator has signed. */
