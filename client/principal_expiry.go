@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,19 +11,24 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// Expiry is the end of a principal, of one of its keys, or of the last grant of a role.
+// Expiry is the end of a principal, of one of its keys, or of the last holding of a role.
 type Expiry struct {
 	Principal string `json:"principal"`
 	// Fingerprint is set for a key, and Role for a role.
 	Fingerprint string    `json:"key,omitzero"`
 	Role        string    `json:"role,omitzero"`
 	ExpiresAt   time.Time `json:"expires_at"`
+
+	// endsWithPrincipal means that Role ends because its last holder expires.
+	endsWithPrincipal bool
 }
 
 // Describe says what ends, with quote applied to each name.
 func (e Expiry) Describe(quote func(string) string) string {
 	expiresAt := e.ExpiresAt.Format(time.RFC3339)
 	switch {
+	case e.endsWithPrincipal:
+		return fmt.Sprintf("no principal holds the role %s from %s, when the principal %s expires", quote(e.Role), expiresAt, quote(e.Principal))
 	case e.Role != "":
 		return fmt.Sprintf("no principal holds the role %s from %s, when the grant of %s expires", quote(e.Role), expiresAt, quote(e.Principal))
 	case e.Fingerprint != "":
@@ -34,7 +38,7 @@ func (e Expiry) Describe(quote func(string) string) string {
 }
 
 // ListExpiries returns, earliest first, the expiries of the next leadTime. An administrator or an auditor gets those of all
-// principals and keys, and each end of a role grant that leaves the role without a holder. Others get those of their own principal and keys.
+// principals and keys, and each end of a role grant or a principal that leaves a role without a holder. Others get those of their own principal and keys.
 func (c *Client) ListExpiries(ctx context.Context, signer Signer, leadTime time.Duration) ([]Expiry, error) {
 	principals, err := c.ListPrincipals(ctx, signer)
 	isComplete := err == nil
@@ -99,14 +103,22 @@ func listRoleGaps(principals []Principal, isDue func(certificate.Period) bool) (
 	}
 	isExamined := map[roleEnd]bool{}
 	for _, principal := range principals {
-		for _, grant := range principal.Grants {
-			end := roleEnd{grant.Role, min(grant.Period.ExpiresAt, cmp.Or(principal.Period.ExpiresAt, grant.Period.ExpiresAt))}
-			if end.expiresAt <= grant.Period.StartsAt || !isDue(certificate.Period{ExpiresAt: end.expiresAt}) || isExamined[end] {
+		grants := slices.Clone(principal.Grants)
+		for _, role := range principal.Roles {
+			grants = append(grants, certificate.RoleGrant{Role: role})
+		}
+		for _, grant := range grants {
+			end := roleEnd{grant.Role, grant.Period.ExpiresAt}
+			endsWithPrincipal := principal.Period.ExpiresAt != 0 && !grant.Period.HasExpired(principal.Period.ExpiresAt)
+			if endsWithPrincipal {
+				end.expiresAt = principal.Period.ExpiresAt
+			}
+			if end.expiresAt <= max(grant.Period.StartsAt, principal.Period.StartsAt) || !isDue(certificate.Period{ExpiresAt: end.expiresAt}) || isExamined[end] {
 				continue
 			}
 			isExamined[end] = true
 			if !slices.ContainsFunc(principals, func(other Principal) bool { return other.holdsRoleAt(end.role, end.expiresAt) }) {
-				gaps = append(gaps, Expiry{Principal: principal.Name, Role: end.role, ExpiresAt: end.expiresAt.Time()})
+				gaps = append(gaps, Expiry{Principal: principal.Name, Role: end.role, ExpiresAt: end.expiresAt.Time(), endsWithPrincipal: endsWithPrincipal})
 			}
 		}
 	}

@@ -175,11 +175,24 @@ func (e *ParquetExport) checkNoOtherFiles() error {
 			isOwn[name] = true
 		}
 	}
-	return fs.WalkDir(os.DirFS(e.directory), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err == nil && strings.HasSuffix(name, ".parquet") && !isOwn[name] {
-			err = fmt.Errorf("%s is not listed in %s; remove it, or export to an empty directory", filepath.Join(e.directory, name), e.file.path)
+	return walkExportDirectory(os.DirFS(e.directory), func(name string) error {
+		if strings.HasSuffix(name, ".parquet") && !isOwn[name] {
+			return fmt.Errorf("%s is not listed in %s; remove it, or export to an empty directory", filepath.Join(e.directory, name), e.file.path)
 		}
-		return err
+		return nil
+	})
+}
+
+// walkExportDirectory calls visit for each path in directory. It passes over an unreadable lost+found, which the root of an ext4 volume has.
+func walkExportDirectory(directory fs.FS, visit func(name string) error) error {
+	return fs.WalkDir(directory, ".", func(name string, _ fs.DirEntry, err error) error {
+		switch {
+		case name == "lost+found" && errors.Is(err, fs.ErrPermission):
+			return nil
+		case err != nil:
+			return err
+		}
+		return visit(name)
 	})
 }
 

@@ -100,7 +100,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	for _, change := range changes {
 		switch change.Kind {
 		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSuspend, certificate.ChangeRevoke,
-			certificate.ChangeSetPeriod, certificate.ChangeSetGrants, certificate.ChangeSetKeyPeriod:
+			certificate.ChangeSetPeriod, certificate.ChangeSetGrants, certificate.ChangeSetKeyPeriod, certificate.ChangeSetKeyClass, certificate.ChangeSetReviewStart:
 			principalNames = append(principalNames, change.Name)
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 			resourceNames = append(resourceNames, change.Name)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/doctor"
+	"github.com/bulwark-council/bulwark/internal/enrollment"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -151,13 +153,22 @@ func addPublicKeyFlag(command *cobra.Command, paths *[]string, name string) {
 
 func readPublicKeys(paths []string) (principalKeys []certificate.PrincipalKey, err error) {
 	for _, path := range paths {
-		fileKeys, err := parseTextFile(path, roster.ParseKeys)
+		fileKeys, err := parseTextFile(path, parseKeyFile)
 		if err != nil {
 			return nil, err
 		}
 		principalKeys = append(principalKeys, fileKeys...)
 	}
 	return principalKeys, nil
+}
+
+// parseKeyFile refuses an enrollment, whose source only "governance enroll" checks.
+func parseKeyFile(text string) ([]certificate.PrincipalKey, error) {
+	if enrolled, err := enrollment.Parse(text); err == nil {
+		return nil, fmt.Errorf("this is the enrollment of key %s, not a public key; add it with `bulwark governance enroll --source SOURCE FILE`, "+
+			"and revoke a key that it replaces with `bulwark governance revoke %s --public-key KEY`", enrolled.Key.Fingerprint(), enrolled.Principal)
+	}
+	return roster.ParseKeys(text)
 }
 
 func newPutResourceCommand() *cobra.Command {

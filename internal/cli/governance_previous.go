@@ -20,7 +20,8 @@ import (
 // means that the log has a proposal with that ID. A new change set ends with the waivers that the flags ask for.
 func (f *proposalFlags) completeChanges(s *session, changes certificate.ChangeSet) (_ certificate.ChangeSet, isLogged bool, _ error) {
 	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
-		return changes, false, nil
+		changes, err := s.omitUnchangedKeys(f.id, changes)
+		return changes, false, err
 	}
 	current, err := s.newChangeSetReader().FetchCurrent(changes)
 	if isReadDenied(err) {
@@ -46,7 +47,24 @@ func (f *proposalFlags) completeChanges(s *session, changes certificate.ChangeSe
 		return nil, false, fmt.Errorf("this command did not submit the proposal: %w", err)
 	}
 	changes, err = s.completeNewChanges(f.id, current, changes)
+	if current.HasUnchangedKeys(changes) {
+		return nil, false, err
+	}
 	return f.appendWaivers(changes, current.Settings.Rules), false, err
+}
+
+// omitUnchangedKeys returns changes, which replace no value, or nothing if they would change nothing and no proposal is logged under id.
+func (s *session) omitUnchangedKeys(id certificate.RequestID, changes certificate.ChangeSet) (certificate.ChangeSet, error) {
+	if !changeset.HasOnlyKeyChanges(changes) {
+		return changes, nil
+	}
+	// After a failed read, the submission gives the denial, the refusal or the unknown outcome, with its ID.
+	if current, readErr := s.newChangeSetReader().FetchCurrent(changes); readErr == nil && current.HasUnchangedKeys(changes) {
+		if logged, err := s.findLoggedChanges(id); logged == nil {
+			return nil, err
+		}
+	}
+	return changes, nil
 }
 
 // completeRetry returns logged if changes repeat it. A retry must have the logged bytes, although the

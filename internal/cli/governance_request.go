@@ -197,20 +197,36 @@ func (s *session) newRequestID() (certificate.RequestID, error) {
 	return s.client.NewRequestID(), s.explainError(err)
 }
 
+// uploadParts signs one part at a time. ssh-agent confirms one signature at a time, so concurrent ones would time out in its queue.
 func (s *session) uploadParts(requestID certificate.RequestID, uploads []*certificate.Request) error {
-	var group errgroup.Group
+	if key, err := certificate.GetSignerKey(s.signer); err == nil && key.NeedsAssertion() && len(uploads) > 0 {
+		fmt.Fprintf(s.command.ErrOrStderr(), "This proposal needs %d touches of the key, all within %d minutes of its ID. If that is too many, split it.\n",
+			len(uploads)+1, int(certificate.RequestWindow.Minutes()))
+	}
+	group, groupCtx := errgroup.WithContext(s.command.Context())
 	group.SetLimit(changeset.PartConcurrency)
 	for i, upload := range uploads {
+		if groupCtx.Err() != nil && s.command.Context().Err() == nil { // a part has failed, so no further signature is of use
+			break
+		}
+		describeFailure := func(err error) error {
+			return fmt.Errorf("this command did not submit the proposal: upload part %d of %d: %w", i+1, len(uploads), err)
+		}
+		upload.ID = changeset.DeriveUploadID(requestID, i)
+		signed, err := s.client.Sign(s.signer, *upload)
+		if err != nil {
+			group.Go(func() error { return describeFailure(err) })
+			break
+		}
 		group.Go(func() error {
 			ctx, cancel := s.newContext()
 			defer cancel()
-			upload.ID = changeset.DeriveUploadID(requestID, i)
-			result, err := s.client.Submit(ctx, s.signer, *upload)
+			result, err := s.client.SubmitSigned(ctx, signed)
 			if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 				unknown.ID = certificate.RequestID{} // the outcome of a part is not that of the proposal
 			}
 			if err != nil {
-				return fmt.Errorf("this command did not submit the proposal: upload part %d of %d: %w", i+1, len(uploads), err)
+				return describeFailure(err)
 			}
 			if decision := result.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
 				return &exitError{exitDenied, fmt.Errorf("upload of part %d of %d was denied: %s", i+1, len(uploads), decision.Reason.Description())}

@@ -52,3 +52,33 @@ func TestUploadTimeoutNamesOnlyProposal(t *testing.T) {
 		}
 	})
 }
+
+// queuedKey confirms one signature at a time, as ssh-agent does, and fails one that has waited for a minute.
+type queuedKey struct {
+	client.Signer
+	queue chan struct{}
+}
+
+func (k queuedKey) Sign(message []byte) ([64]byte, error) {
+	select {
+	case k.queue <- struct{}{}:
+		defer func() { <-k.queue }()
+	case <-time.After(time.Minute):
+		return [64]byte{}, errors.New("no answer from the agent")
+	}
+	time.Sleep(9 * time.Second)
+	return k.Signer.Sign(message)
+}
+
+func TestUploadsWaitForEachConfirmation(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		s := newAdminSession(t, council)
+		s.timedKey.RequestSigner = queuedKey{s.signer, make(chan struct{}, 1)}
+		s.signer = client.NewSigner("admin-0", s.timedKey)
+		var uploads []*certificate.Request
+		for i := range byte(12) {
+			uploads = append(uploads, &certificate.Request{Kind: certificate.RequestUpload, Payload: []byte{i}})
+		}
+		require.NoError(t, s.uploadParts(s.client.NewRequestID(), uploads))
+	})
+}
