@@ -15,8 +15,11 @@ A member built twelve empty blocks in one turn of 300 to 400 ms. It took that ga
 An inline group of a non-member is a fault. A turn counts the selection's steps and the refused inputs. A block skips at most 256 unorderable requests of a source, and the origin of a dropped source is penalized.
 That limit counts no ordered or expired input, because members differ in how many of those they have already forgotten.
 
-**A fault in the first version of that limit.** A model that read the fix found that those inputs still mattered. A principal's runs were sorted by their next input, even an ordered one, and skipped lazily.
+**A fault in the first version of that limit.** A model that tested the fix found that those inputs still mattered, and had correct leaders replaced on real processes. A principal's runs were sorted by their next input, even an ordered one, and skipped lazily.
 So two members with different committed heights could reach the limit in different runs, and build different blocks. A run now moves to its next candidate before it is sorted again.
+With the limits reduced to a few inputs, 32 of 600 random chains diverged before that change, and none after it.
+
+**What remains.** With the same cuts and only members as origins, the leader is replaced. With seven members on four cores, d had by then risen from 40 to 95 ms. It is not known how much of that a member with its own cores would see.
 
 **Tests.** `TestSelectionsVerifyNoForgeryAgain`, `TestInvalidQCIsVerifiedOnceAndIgnoredWhileItsApprovalIsRecent`, `TestUnorderableInputsCostEachBlockFewChecks`, `TestInlineGroupOfANonMemberIsAFault`,
 `TestLimitOnSkipsDoesNotDependOnTheCommittedHeight`, `TestForgerBehindAnotherCopyIsPenalizedOnce` and `TestCostlyEmptyBlocksAreBuiltInSeveralTurns`.
