@@ -89,7 +89,7 @@ func (f *importFlags) fetchCheckedRegistry(s *session) (*roster.Registry, error)
 	return registry, nil
 }
 
-// fetchRegistry lists the principals if the import concerns one, and likewise the resources. After an error it returns what it has read.
+// fetchRegistry lists the principals if the import concerns one, and the resources near its own. After an error it returns what it has read.
 func (f *importFlags) fetchRegistry(s *session) (*roster.Registry, error) {
 	registry := &roster.Registry{Principals: map[string]client.Principal{}, Time: certificate.TimestampOf(s.client.Now())}
 	if f.imported.Changes.HasKind(certificate.ChangePutPrincipal) || len(f.imported.Rota) > 0 {
@@ -101,15 +101,8 @@ func (f *importFlags) fetchRegistry(s *session) (*roster.Registry, error) {
 			registry.Principals[principal.Name] = principal
 		}
 	}
-	if !f.imported.Changes.HasKind(certificate.ChangePutResource) {
-		return registry, nil
-	}
-	ctx, cancel := s.newListingContext()
-	defer cancel()
-	resources, err := s.client.ListResources(ctx, s.signer, "")
-	for _, resource := range resources {
-		registry.ResourceNames = append(registry.ResourceNames, resource.Name)
-	}
+	var err error
+	registry.ResourceNames, err = s.newChangeSetReader().FetchNeighborNames(f.imported.Changes)
 	return registry, s.explainError(err)
 }
 

@@ -13,7 +13,7 @@ import (
 // Registry is the state of a council at Time, to which a roster would be applied.
 type Registry struct {
 	Principals map[string]client.Principal
-	// ResourceNames may be empty if the roster has no resource.
+	// ResourceNames needs only those below a common ancestor of the roster's resources, if that has any.
 	ResourceNames []string
 	Time          certificate.Timestamp
 }

@@ -12,6 +12,6 @@ a rounded number, a date in any untyped column of a principal, an empty expiry o
 
 **Rejected.** Matching names without regard to case, and guessing that a header means `expires_at`. Both guess, and policies compare names byte for byte.
 
-**Cost.** An import lists all principals if it has one, and all resources if it has one. A date such as a hiring date needs `:string`.
+**Cost.** An import lists all principals if it has one, and the resources below the nearest common ancestor of its own that has any. A first version listed all resources, which is about 1,000 pages for 500,000. A date such as a hiring date needs `:string`.
 
 **Test.** `TestRowWithoutItsApparentEffectIsRefused`, `TestCellThatWouldNotLimitAccessIsRefused`, `TestRotaWarnsOfEffectsThatItsRowsDoNotShow` and the script `import_rota`.
