@@ -19,5 +19,8 @@ An ignored peer is now read at the ordinary limit, as a flooder without forgerie
 
 **Wrong guess.** I expected the changes to the detector to be enough for the scenario `incident`. Its test still missed the conviction in 2 of 6 runs, until the reader stopped pausing after every frame of an ignored peer.
 
+**Forgeries.** My first version dropped a conflicting statement unverified while its sender was over the limit on invalid signatures. A model that tested it hid every pair behind 20 of them.
+Such statements now wait in a queue of 1,024 for each sender. Pausing the sender's connection instead would lose nothing, but would again leave the member deaf to a flooder's votes.
+
 **What remains.** A signer with a full backlog can still hide a pair that it splits between members, if the pair is for no current round, or if its true vote comes over 2 s after the false one.
-It can also hide a pair just behind 16 invalid signatures, since only a verification tells the two apart. The first is the limit of any gossip, and the last that of any verifier. No QC has the hidden vote in these cases.
+It can also hide a pair behind 1,024 waiting invalid signatures, since only a verification tells the two apart. The first is the limit of any gossip, and the last that of any verifier. `TestPairIsFoundBehindAnyNumberOfDecoys` is an expected failure.

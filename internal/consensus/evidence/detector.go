@@ -16,9 +16,6 @@ const (
 	maxBacklog = 512
 	// forgeryCost is the number of tokens that a retained statement with an invalid signature costs its source.
 	forgeryCost = 32
-	// A sender's statements are verified on arrival while it has sent at most forgeryRate invalid ones a second, after a burst of forgeryBurst.
-	forgeryRate  = 4
-	forgeryBurst = 16
 	// maxExpectedCount bounds the remembered hashes: three a block, for over 10 s of blocks.
 	maxExpectedCount = 8192
 )
@@ -42,6 +39,8 @@ type member struct {
 	queue, lookups []record
 	// refused is nil until the full backlog has refused one of the member's own statements.
 	refused *simplelru.LRU[slot, certificate.SignedStatement]
+	// deferred is nil until forgeryLimiter has postponed a verification.
+	deferred *simplelru.LRU[certificate.SignedStatement, arrival]
 }
 
 func (m *member) hasFullBacklog() bool { return len(m.queue)+len(m.lookups) >= maxBacklog }
@@ -63,7 +62,10 @@ type Detector struct {
 	gossip gossipState
 	// overflow is in order of arrival.
 	overflow []overflowVote
-	pins     pinState
+	// deferredLimiter pays for the turns of the deferred statements, and deferredCursor continues their round-robin.
+	deferredLimiter *rate.Limiter
+	deferredCursor  int
+	pins            pinState
 }
 
 // New returns the detector of member self. It ignores all statements until SetMembership.
@@ -71,7 +73,7 @@ func New(councilID certificate.Hash, self certificate.MemberID, verify certifica
 	expected, _ := simplelru.NewLRU[slot, certificate.Hash](maxExpectedCount, nil) // fails only for a size below 1
 	d := &Detector{
 		councilID: councilID, self: self, verify: verify, store: newStore(), expected: expected,
-		gossip: gossipState{limiter: rate.NewLimiter(gossipRate, gossipBurst)},
+		gossip: gossipState{limiter: rate.NewLimiter(gossipRate, gossipBurst)}, deferredLimiter: rate.NewLimiter(deferredRate, deferredBurst),
 	}
 	for id := range d.members {
 		d.members[id].gossipLimiter = rate.NewLimiter(gossipRate, 2*gossipBurst)
@@ -202,10 +204,14 @@ func (d *Detector) ObserveCommit(header *certificate.Header, hash certificate.Ha
 
 // observe compares statement with the store, and returns its record unless it is refused.
 func (d *Detector) observe(now time.Duration, sender certificate.MemberID, statement *certificate.SignedStatement, from origin) (record, bool) {
+	return d.observeArrival(now, arrival{SignedStatement: statement, sender: sender, from: from, isVerified: from >= originBundle})
+}
+
+func (d *Detector) observeArrival(now time.Duration, arrived arrival) (record, bool) {
+	statement, sender, from := arrived.SignedStatement, arrived.sender, arrived.from
 	if statement.Kind == certificate.KindWatermark || statement.Kind == certificate.KindRejoin || !d.isWatched(statement.Signer, statement.Kind) {
 		return record{}, false
 	}
-	arrived := arrival{statement, sender, from >= originBundle}
 	held, found, mayRetain := d.compareWithStore(now, &arrived)
 	if !mayRetain || d.compareWithRefused(now, &arrived) {
 		return record{}, false
@@ -254,7 +260,10 @@ func (d *Detector) observe(now time.Duration, sender certificate.MemberID, state
 type arrival struct {
 	*certificate.SignedStatement
 	sender     certificate.MemberID
+	from       origin
 	isVerified bool
+	// hasWaited reports that the statement's turn among the deferred ones pays for its verifications.
+	hasWaited bool
 }
 
 // compareWithStore accuses the signer if the store has a conflicting statement. Otherwise it returns the record
@@ -280,23 +289,6 @@ func (d *Detector) compareWithStore(now time.Duration, arrived *arrival) (held r
 		}
 		d.store.discard(held) // verified with a key that has since been replaced
 	}
-}
-
-// mayVerify reports whether the invalid signatures of sender are within forgeryRate.
-func (d *Detector) mayVerify(now time.Duration, sender certificate.MemberID) bool {
-	return d.members[sender].forgeryLimiter.TokensAt(convertToTime(now)) >= 1
-}
-
-// verifyArrival verifies a statement once, if mayVerify holds for its sender.
-func (d *Detector) verifyArrival(now time.Duration, arrived *arrival) bool {
-	if arrived.isVerified || !d.mayVerify(now, arrived.sender) {
-		return arrived.isVerified
-	}
-	arrived.isVerified = d.verify([]certificate.SignatureCheck{d.getCheck(*arrived.SignedStatement)})[0]
-	if !arrived.isVerified {
-		d.members[arrived.sender].forgeryLimiter.AllowN(convertToTime(now), 1)
-	}
-	return arrived.isVerified
 }
 
 // checkViewChange compares a view change with one commit vote that its lock hides,

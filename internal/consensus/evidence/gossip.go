@@ -100,6 +100,7 @@ func (d *Detector) TakeGossip(now time.Duration) []certificate.SignedStatement {
 	if now < d.gossip.nextPassAt {
 		return nil
 	}
+	d.observeDeferred(now)
 	d.pinUnsettled(now)
 	d.store.expire(now)
 	d.sweepViewChanges(now)

@@ -75,17 +75,30 @@ func (m *member) recordRefused(statement *certificate.SignedStatement) {
 	m.refused.Add(getSlot(&statement.Statement), *statement)
 }
 
-// compareWithRefused accuses the signer, and returns true, if arrived conflicts with one of its refused statements.
-func (d *Detector) compareWithRefused(now time.Duration, arrived *arrival) bool {
-	refused, key := d.members[arrived.Signer].refused, getSlot(&arrived.Statement)
-	if refused == nil {
+// compareWithRefused accuses the signer if arrived conflicts with one of its refused statements. isHandled
+// is true after that, and for an unverified statement of the sender's own, which must not replace the earlier one.
+func (d *Detector) compareWithRefused(now time.Duration, arrived *arrival) (isHandled bool) {
+	signer, key := &d.members[arrived.Signer], getSlot(&arrived.Statement)
+	if signer.refused == nil {
 		return false
 	}
-	earlier, found := refused.Peek(key)
-	if !found || !certificate.Conflicts(&earlier.Statement, &arrived.Statement) || !d.mayVerify(now, arrived.Signer) || !d.verifyArrival(now, arrived) {
+	earlier, found := signer.refused.Peek(key)
+	if !found || earlier == *arrived.SignedStatement {
 		return false
 	}
-	refused.Remove(key)
-	// A forgery counts against the signer, which has sent it.
-	return d.verifyArrival(now, &arrival{SignedStatement: &earlier, sender: arrived.Signer}) && d.accuse(earlier, *arrived.SignedStatement)
+	// The signer has sent the earlier statement, so it pays unless the two convict it.
+	isOwn := arrived.sender == arrived.Signer
+	if !arrived.hasWaited && !arrived.isVerified && !d.mayVerify(now, arrived.Signer) {
+		signer.deferArrival(arrived)
+		return isOwn
+	}
+	if !d.verifyArrival(now, arrived) {
+		return isOwn
+	}
+	signer.refused.Remove(key)
+	if !certificate.Conflicts(&earlier.Statement, &arrived.Statement) {
+		signer.forgeryLimiter.AllowN(convertToTime(now), 1)
+		return false
+	}
+	return d.verifyArrival(now, &arrival{SignedStatement: &earlier, sender: arrived.Signer, hasWaited: true}) && d.accuse(earlier, *arrived.SignedStatement)
 }

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -30,6 +31,45 @@ func TestPairIsFoundAfterItsSignersForgeries(t *testing.T) {
 	n.send(0, 30, vote)
 	n.send(0, 30, alterHash(vote))
 	n.requireAccused(t, 30)
+}
+
+// Each of ten members sends forgeries for the slot of a decoy, and one then sends a pair.
+func TestPairIsFoundRightBehindItsSignersForgeries(t *testing.T) {
+	for _, isBacklogFull := range []bool{false, true} {
+		n := newNetwork(t)
+		vote, _ := n.commit(5)
+		for id := certificate.MemberID(firstByzantineID); id < 31; id++ {
+			n.send(0, id, makeDecoy(0))
+			for sequence := range maxDeferredCount - 1 {
+				forged := certificate.SignedStatement{Statement: alterHash(makeDecoy(0)), Signer: id, Signature: certificate.Signature{byte(sequence), byte(sequence >> 8)}}
+				n.detectors[0].Observe(n.now, id, &forged)
+			}
+		}
+		if isBacklogFull {
+			n.fillBacklogs()
+		}
+		n.send(0, 30, vote)
+		n.send(0, 30, alterHash(vote))
+		n.requireAccused(t)
+		n.runFor(80 * time.Second)
+		n.requireAccused(t, 30)
+	}
+}
+
+func TestForgedCopyHidesNoRefusedStatement(t *testing.T) {
+	for forgeryIndex := range 2 {
+		n := newNetwork(t)
+		n.fillBacklogs()
+		for index := range 2 {
+			signed := n.sign(30, makeDecoy(-1))
+			if index == forgeryIndex {
+				signed.Signature[0] ^= 1
+			}
+			n.detectors[0].Observe(n.now, 30, signed)
+		}
+		n.send(0, 30, alterHash(makeDecoy(-1)))
+		n.requireAccused(t, 30)
+	}
 }
 
 func TestPairAtOneMemberIsFoundDespiteFullBacklog(t *testing.T) {
@@ -139,6 +179,34 @@ func TestForgeriesBesideAFullBacklogCostBoundedVerification(t *testing.T) {
 				t.Errorf("%d signatures verified, expected %d to %d", n.verifiedCount, forgeryBurst, 2*forgeryBurst)
 			}
 			n.requireAccused(t)
+		})
+	}
+}
+
+func TestPairIsFoundBehindAnyNumberOfDecoys(t *testing.T) {
+	for name, sendPair := range map[string]func(n *network){
+		"split, for a distant round": func(n *network) {
+			n.fillBacklogs()
+			n.send(0, 30, makeDecoy(-1))
+			n.send(1, 30, alterHash(makeDecoy(-1)))
+		},
+		"behind forgeries": func(n *network) {
+			n.send(0, 30, makeDecoy(0))
+			for sequence := range forgeryBurst + maxDeferredCount {
+				forged := certificate.SignedStatement{Statement: alterHash(makeDecoy(0)), Signer: 30, Signature: certificate.Signature{byte(sequence), byte(sequence >> 8)}}
+				n.detectors[0].Observe(n.now, 30, &forged)
+			}
+			n.send(0, 30, alterHash(makeDecoy(0)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			sendPair(n)
+			var err error
+			if n.runFor(retention); len(n.listAccused()) == 0 {
+				err = errors.New("the conflicting votes left no proof")
+			}
+			require.ExpectFailure(t, "left no proof", err)
 		})
 	}
 }
