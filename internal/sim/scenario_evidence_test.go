@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -167,4 +169,18 @@ func TestSplitVotesAreLoggedDuringTheSignersFlood(t *testing.T) {
 		}
 	}
 	e.requireConviction()
+}
+
+func TestLeaderWithTwoCutsForOneHeightIsConvicted(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7, 0)
+	s.adversary.rewrites = []rewrite{(*adversary).splitOwnCuts}
+	addCleanup(t, s.offerLoad(5*time.Millisecond, s.nodes[1:]))
+	s.runFor(8 * time.Second)
+	s.require(len(s.checker.forkedViews) > 0 && getStatus(s.nodes[1]).View > 0, "two cuts for one height, and a new leader")
+	var err error
+	if !slices.Contains(s.checker.convicted, 0) {
+		err = errors.New("the leader is not convicted")
+	}
+	require.ExpectFailure(t, "the leader is not convicted", err)
 }
