@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,21 @@ func TestSearchCoversTheRetainedLog(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "the results of a search with "+name, len(page.Results), test.resultCount)
 			require.Equal(t, "the retained index of a search with "+name, page.RetainedFromIndex, test.retainedFromIndex)
+		}
+	})
+}
+
+func TestDecisionOfADeletedPendingEntryFailsNoSearch(t *testing.T) {
+	var pending *client.Result
+	runWithDeletedStart(t, func(t *testing.T, f *fixture) {
+		pending = apitest.Submit(t, f.client, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+	}, func(t *testing.T, f *fixture) {
+		f.approveRequest(pending, "eng-0001", "eng-0002")
+		for principal, isOwner := range map[string]bool{"eng-0000": true, "admin-0": false} {
+			page, err := f.client.Search(apitest.NewContext(t), apitest.NewSigner(principal), []string{"firmware"}, 0)
+			require.NoError(t, err)
+			hasDecision := slices.ContainsFunc(page.Results, func(result *client.Result) bool { return result.Entry.Kind == certificate.EntryDecision })
+			require.Equal(t, "whether "+principal+" finds the decision", hasDecision, isOwner)
 		}
 	})
 }

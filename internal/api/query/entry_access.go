@@ -2,10 +2,12 @@ package query
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/prover"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -94,6 +96,9 @@ func (s *Service) mayReadEntry(ctx context.Context, caller reader, entry *certif
 		return isReadable, nil
 	}
 	entries, err := s.GetStore(ctx).ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)
+	if errors.Is(err, logstore.ErrDeleted) { // nothing shows any more who could review it
+		return false, nil
+	}
 	if err != nil {
 		return false, err
 	}

@@ -26,6 +26,8 @@ var errNotListed = errors.New("the archive does not list the object")
 type Archiver struct {
 	// IsCurrent, if set before the first pass, reports whether the store is known to be near the council's tip.
 	IsCurrent func() bool
+	// MinRetention is the age below which the council cannot have deleted an entry. It is set with IsCurrent.
+	MinRetention time.Duration
 
 	archive  *Archive
 	store    *logstore.Store
@@ -56,9 +58,8 @@ type Archiver struct {
 	nextLocalHeight uint64
 	// snapshotPassCount counts the calls of UploadSnapshots.
 	snapshotPassCount int
-	// pageLength is maxListedCount, and readClock time.Now, except in tests.
+	// pageLength is maxListedCount, except in tests.
 	pageLength int
-	readClock  func() time.Time
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
@@ -79,7 +80,7 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 	return &Archiver{
 		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
 		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),
-		archivedSnapshots: make(map[uint64]bool), pageLength: maxListedCount, readClock: time.Now,
+		archivedSnapshots: make(map[uint64]bool), pageLength: maxListedCount,
 		deletion: deletionSchedule{refusalCounts: make(map[string]int)},
 	}
 }

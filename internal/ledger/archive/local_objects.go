@@ -12,7 +12,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
-	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // checkLocalObjects lists one page of the archive, in turn, for the objects of the segments that are also on the local disk.
@@ -66,7 +65,7 @@ func (a *Archiver) skipPossiblyDeleted(sealed []logstore.SealedSegment) []logsto
 
 // isPossiblyDeleted reports whether the council may have deleted data of blockTime without this machine's knowledge.
 func (a *Archiver) isPossiblyDeleted(blockTime time.Time) bool {
-	return !a.isCurrent() && a.readClock().Sub(blockTime) > state.MinRetentionDays*24*time.Hour
+	return !a.isCurrent() && time.Since(blockTime) > a.MinRetention
 }
 
 func (a *Archiver) isCurrent() bool { return a.IsCurrent == nil || a.IsCurrent() }

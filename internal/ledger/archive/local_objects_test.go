@@ -59,7 +59,7 @@ func TestRemovedMachineDoesNotUndoADeletionInTheArchive(t *testing.T) {
 	archiver, sealed := f.newArchiver(Config{}), f.store.ListSealed()
 	require.NoError(t, archiver.Synchronize(t.Context()))
 	archiver.IsCurrent = func() bool { return false }
-	archiver.readClock = func() time.Time { return f.Tip.Time.Time().AddDate(1, 0, 0) }
+	archiver.MinRetention = time.Since(f.Tip.Time.Time()) // every sealed segment is older
 	f.removeObjects(sealed[0].FileName(), sealed[1].FileName(), sealed[3].FileName())
 	require.Equal(t, "whether the pass reports the objects", archiver.Synchronize(t.Context()) != nil, true)
 	require.NoError(t, archiver.Synchronize(t.Context()))

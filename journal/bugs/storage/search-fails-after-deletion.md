@@ -7,5 +7,6 @@
 **Cause.** The scan read the deleted entries, and the client retried the refusal until its timeout.
 
 **Fix.** The scan ends at the start of the retained log. The response names that index, and the console shows it in a warning.
+A decision whose pending entry is deleted failed the search of anyone who needed that entry for access. It is now left out for them.
 
-**Tests.** `TestSearchCoversTheRetainedLog`.
+**Tests.** `TestSearchCoversTheRetainedLog` and `TestDecisionOfADeletedPendingEntryFailsNoSearch`.
