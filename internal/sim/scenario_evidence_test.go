@@ -184,3 +184,38 @@ func TestLeaderWithTwoCutsForOneHeightIsConvicted(t *testing.T) {
 	}
 	require.ExpectFailure(t, "the leader is not convicted", err)
 }
+
+// Each forged vote renews the member's penalty, and its conflicting votes follow them on the same connection.
+func TestSplitVotesAreLoggedBehindTheSignersForgeries(t *testing.T) {
+	e := startEquivocation(t, 7)
+	honest := slices.Concat(e.halves[0], e.halves[1])
+	for range 1000 {
+		forged := e.signCommitVote(e.checker.getTip().Height, 0)
+		forged.Height, forged.Signer = forged.Height+10, 1
+		e.sendVotes(honest, forged)
+		e.runFor(time.Millisecond)
+	}
+	e.require(honest[0].process.replica.IsIgnoring(e.byzantine.id), "a penalty")
+	height := e.checker.getTip().Height
+	e.sendVotes(e.halves[0], e.signCommitVote(height, 0))
+	e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
+	e.requireConviction()
+}
+
+// No vote of a distant view overflows, so each half of the pair needs room in a backlog.
+func TestSplitVotesOfADistantViewAreLoggedAfterDecoys(t *testing.T) {
+	e := startEquivocation(t, 7)
+	const decoyCount = 500
+	for index, half := range e.halves {
+		var votes []certificate.SignedStatement
+		for height := range uint64(decoyCount + 1) {
+			vote := certificate.Statement{Kind: certificate.KindCommit, Epoch: 1, View: 1 << 40, Height: 1 + height}
+			if height == decoyCount {
+				vote.Hash[0] = byte(index)
+			}
+			votes = append(votes, e.adversary.sign(e.byzantine, vote))
+		}
+		e.sendVotes(half, votes...)
+	}
+	e.requireConviction()
+}
