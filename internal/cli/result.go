@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"time"
 
@@ -75,12 +76,27 @@ func (f *execFlags) reportResult(s *session, approval *enforce.Approval, actionE
 	}
 }
 
-// newReportContext returns a context that outlasts an earlier signal. A further one ends it, and any signature in progress.
+// newReportContext returns a context that outlasts the first signal to this process, whenever that comes.
+// A further one ends it, and any signature in progress.
 func (s *session) newReportContext(timeout time.Duration) (context.Context, context.CancelFunc) {
-	signalCtx, stop := signal.NotifyContext(context.WithoutCancel(s.command.Context()), supervisor.ListHandledSignals()...)
-	context.AfterFunc(signalCtx, s.key.InterruptSignatures)
-	ctx, cancel := s.timedKey.newContext(signalCtx, timeout)
-	return ctx, func() { cancel(); stop() }
+	signals, hadSignal := make(chan os.Signal, 2), s.command.Context().Err() != nil
+	signal.Notify(signals, supervisor.ListHandledSignals()...)
+	ctx, cancel := s.timedKey.newContext(context.WithoutCancel(s.command.Context()), timeout)
+	go func() {
+		defer s.key.InterruptSignatures()
+		defer cancel()
+		for ; ; hadSignal = true {
+			select {
+			case <-signals:
+				if hadSignal {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, func() { cancel(); signal.Stop(signals) }
 }
 
 // reportAbandonedRedemption waits briefly until guard has logged the failure of a redemption that redeemErr has abandoned.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
@@ -21,8 +22,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// moveKeyToAgent makes command, which has the key of device-0, sign through a new ssh-agent.
-func (c *council) moveKeyToAgent(command *exec.Cmd) {
+// moveKeyToAgent makes command, which has the key of device-0, sign through a new ssh-agent, which calls onConnection before it answers.
+func (c *council) moveKeyToAgent(command *exec.Cmd, onConnection func()) {
 	keyPath, keyring, directory := provision.GetKeyPath(c.Directory, "device-0"), agent.NewKeyring(), require.Value(os.MkdirTemp("", "agent"))
 	c.t.Cleanup(func() { require.NoError(c.t, os.RemoveAll(directory)) })
 	key := require.Value(ssh.ParseRawPrivateKey(require.Value(os.ReadFile(keyPath))))
@@ -33,6 +34,7 @@ func (c *council) moveKeyToAgent(command *exec.Cmd) {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			go func() {
 				defer connection.Close()
+				onConnection()
 				_ = agent.ServeAgent(keyring, connection)
 			}()
 		}
@@ -58,7 +60,7 @@ func TestExecReportsASignalWithAKeyInTheAgent(t *testing.T) {
 	c := startCouncil(t, provision.Options{})
 	path := c.approvePumpStart(`{}`)
 	command := c.newExecCommand(path, "--", "sh", "-c", "echo started; exec sleep 600")
-	c.moveKeyToAgent(command)
+	c.moveKeyToAgent(command, func() {})
 	output := require.Value(command.StdoutPipe())
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
@@ -86,7 +88,7 @@ func TestProxyReportsACallThatEndsAfterASignalWithAKeyInTheAgent(t *testing.T) {
 	}))
 	defer upstream.Close()
 	command := c.newCommand("device-0", "proxy", "--listen", "127.0.0.1:0", "--upstream", upstream.URL, "--routes", "../../examples/routes.json", "--timeout", "1m")
-	c.moveKeyToAgent(command)
+	c.moveKeyToAgent(command, func() {})
 	command.Stderr = logInput
 	startProcess(t, command, p)
 	processes <- command.Process
@@ -94,4 +96,28 @@ func TestProxyReportsACallThatEndsAfterASignalWithAKeyInTheAgent(t *testing.T) {
 	p.checkStatus(t, http.StatusOK, approval, openingPath)
 	require.NoError(t, command.Wait())
 	require.Equal(t, "the result", c.describeResult(approval), "succeeded with exit code 200")
+}
+
+func TestFirstSignalDoesNotEndTheReportOfExec(t *testing.T) {
+	c, startedPath := startCouncil(t, provision.Options{}), filepath.Join(t.TempDir(), "started")
+	path, processes := c.approvePumpStart(`{}`), make(chan *os.Process, 1)
+	command := c.newExecCommand(path, "--", "sh", "-c", `touch "$0"; exit 7`, startedPath)
+	// The first signature after the command's start is that of its result.
+	c.moveKeyToAgent(command, func() {
+		if _, err := os.Stat(startedPath); err != nil {
+			return
+		}
+		if process := <-processes; process != nil {
+			close(processes)
+			_ = process.Signal(syscall.SIGTERM)
+			time.Sleep(100 * time.Millisecond) // for its delivery
+		}
+	})
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	processes <- command.Process
+	_ = command.Wait() // the result has the exit code
+	require.Equal(t, "the number of signals not sent", len(processes), 0)
+	approval := require.Value(certificate.ParseCertificate(require.Value(os.ReadFile(path))))
+	require.Equal(t, "the result", c.describeResult(approval), "failed with exit code 7")
 }

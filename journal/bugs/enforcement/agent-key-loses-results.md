@@ -8,4 +8,6 @@
 
 **Fix.** The key of those two commands outlasts the first signal. In `exec` a signal still ends the signature in progress. A signer has at most 32 connections, and waits while the listen queue is full, as other processes can make it. The queue retries a failed signature.
 
+A model that tested this fix found that a first signal during the report of `exec` still ended it, in 18 of 270 signals at random times. Only a second signal does now.
+
 **Tests.** `test/enforcement/agent_linux_test.go`, `TestBurstOfSignaturesWaitsForTheAgentsListenQueue`, `TestResultIsRetriedAfterATemporaryFailure`.
