@@ -11,6 +11,8 @@ It never sent a manifest in another member's name.
 | One action that changes any field, by reflection, and signs the result | It covers new messages without an edit. It changes one field of one message, so it would not have found the halt, which takes a cut and a manifest that match. |
 
 Both are in the search, which combines them. The new actions run after the old ones in a search's first round, so the seeded test makes its earlier runs unchanged.
+They did at first change the draws of the test that every variant is generated, which then missed two. Raising the weights of rare variants made it pass, but that fitted the generator to a failed test, and was undone.
+That test now draws only the earlier actions, as before, and a second one draws all. The search below ran with today's weights.
 
 ## What the simulator does not show
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -52,13 +53,13 @@ func alterProof(proof *certificate.Certificate, alter func(*certificate.Certific
 
 func breakQC(proof *certificate.Certificate) { proof.QC.Signatures[0][0]++ }
 
-// startUpgradedScenario returns an approval from before rules version 5, so that a citation of it needs a proof.
-func startUpgradedScenario(t *testing.T, byzantineID int) (scenario, *certificate.Certificate) {
+// startUpgradedScenario returns an approval from before rules version 5, so that a citation of it needs a proof. The council then has finalRules.
+func startUpgradedScenario(t *testing.T, byzantineID int, finalRules certificate.RulesVersion) (scenario, *certificate.Certificate) {
 	s := startScenarioWith(t, Config{Seed: 1, MemberCount: 4, rules: certificate.Rules4}, byzantineID)
 	s.setPolicy(policy + redemptionPermit)
 	origin := s.nodes[1]
 	approval := must(certificate.ParseEntry(s.requireApproval(origin, 0).Entry))
-	for rules := certificate.Rules5; rules <= certificate.LatestRules; rules++ {
+	for rules := certificate.Rules5; rules <= finalRules; rules++ {
 		for _, member := range s.nodes {
 			readiness, _ := member.process.machine.Directory().FindDueReadiness(member.id)
 			s.submitInput(state.NewStatementInput(s.adversary.sign(member, readiness)), origin)
@@ -83,11 +84,17 @@ var proofAttacks = map[string]func(bare *state.Input, proof *certificate.Certifi
 // Two redemptions of one approval reach honest members. Exactly one must be accepted, and a third must be denied after it.
 func TestApprovalIsUsedOnceBesideAlteredProofs(t *testing.T) {
 	t.Parallel()
+	for rules := certificate.Rules5; rules <= certificate.LatestRules; rules++ {
+		runProofAttacks(t, rules)
+	}
+}
+
+func runProofAttacks(t *testing.T, rules certificate.RulesVersion) {
 	for attackName, attack := range proofAttacks {
 		for attackerName, byzantineID := range map[string]int{"leader": 0, "origin": 3} {
-			t.Run(attackerName+" sends "+attackName, func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s sends %s under rules %d", attackerName, attackName, rules), func(t *testing.T) {
 				t.Parallel()
-				s, proof := startUpgradedScenario(t, byzantineID)
+				s, proof := startUpgradedScenario(t, byzantineID, rules)
 				byzantine := s.nodes[byzantineID]
 				var genuine, altered []*state.Input
 				for _, redeemer := range s.clients.engineers[:3] {

@@ -25,6 +25,8 @@ type generator struct {
 	// memberCount is that of every strategy, or 0 to draw it.
 	memberCount  int
 	linkMegabits int
+	// maxRound leaves out the actions of later rounds, so that a test's seed keeps its strategies when actions are added.
+	maxRound int
 }
 
 func pickOption[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
@@ -96,7 +98,9 @@ func (g generator) drawTactic(strategy *Strategy) Tactic {
 	}
 	var names []string
 	for _, name := range listKeys(actions) {
-		names = append(names, slices.Repeat([]string{name}, max(actions[name].weight, 1+len(actions[name].variants)))...)
+		if actions[name].round <= g.maxRound {
+			names = append(names, slices.Repeat([]string{name}, actions[name].weight)...)
+		}
 	}
 	return g.drawActionTactic(pickOption(g, names...))
 }

@@ -108,7 +108,7 @@ func Search(ctx context.Context, config SearchConfig) *SearchSummary {
 	var workers sync.WaitGroup
 	for worker := range uint64(config.WorkerCount) {
 		workers.Go(func() {
-			g := generator{rand.New(rand.NewPCG(config.Seed, worker)), config.MemberCount, config.LinkMegabits}
+			g := generator{rand.New(rand.NewPCG(config.Seed, worker)), config.MemberCount, config.LinkMegabits, math.MaxInt}
 			for ctx.Err() == nil {
 				strategy := s.chooseStrategy(g)
 				if strategy == nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -69,9 +70,20 @@ func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
 
 func TestGeneratedStrategiesAreValidAndCoverEveryAction(t *testing.T) {
 	t.Parallel()
-	g, isDrawn := generator{Rand: rand.New(rand.NewPCG(1, 2)), linkMegabits: 1000}, make(map[string]bool)
+	checkGeneratedStrategies(t, 0, 3000)
+}
+
+// With more actions each variant is rarer, so this needs more mutations.
+func TestGeneratedStrategiesCoverTheActionsOfEveryRound(t *testing.T) {
+	t.Parallel()
+	checkGeneratedStrategies(t, math.MaxInt, 15_000)
+}
+
+func checkGeneratedStrategies(t *testing.T, maxRound, mutationCount int) {
+	t.Helper()
+	g, isDrawn := generator{Rand: rand.New(rand.NewPCG(1, 2)), linkMegabits: 1000, maxRound: maxRound}, make(map[string]bool)
 	strategy := g.drawStrategy()
-	for range 3000 {
+	for range mutationCount {
 		original := strategy.Encode()
 		child := g.mutateStrategy(strategy, g.drawStrategy())
 		parsed, err := ParseStrategy(child.Encode())
@@ -85,7 +97,7 @@ func TestGeneratedStrategiesAreValidAndCoverEveryAction(t *testing.T) {
 	}
 	for name, action := range actions {
 		for _, variant := range append([]string{""}, action.variants...) {
-			if feature := strings.TrimSuffix(name+":"+variant, ":"); !isDrawn[feature] {
+			if feature := strings.TrimSuffix(name+":"+variant, ":"); action.round <= maxRound && !isDrawn[feature] {
 				t.Errorf("no strategy has %s", feature)
 			}
 		}
