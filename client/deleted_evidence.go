@@ -18,8 +18,8 @@ type DeletedEvidence struct {
 	Evidence *certificate.Evidence
 }
 
-// ListDeletedEvidence returns, in log order, the verified evidence whose entries more than f members have deleted.
-// Together with an earlier ListEvidence it covers every conviction. During a deletion, both may have the same one.
+// ListDeletedEvidence returns, in log order, the verified evidence whose entry any member says that it has deleted.
+// Together with an earlier ListEvidence it covers every conviction. Both may have the same one, since members can differ in that.
 func (c *Client) ListDeletedEvidence(ctx context.Context, signer Signer) ([]DeletedEvidence, error) {
 	type statement struct {
 		index   uint64
@@ -31,24 +31,25 @@ func (c *Client) ListDeletedEvidence(ctx context.Context, signer Signer) ([]Dele
 		if err != nil {
 			return nil, claimNothing, err
 		}
-		statements := make(map[statement]bool)
+		isDeleted := make(map[statement]bool)
 		for _, deleted := range response.GetDeletedEvidence() {
-			statements[statement{deleted.GetIndex(), string(deleted.GetEvidence())}] = true
+			isDeleted[statement{deleted.GetIndex(), string(deleted.GetEvidence())}] = !deleted.GetIsRetained()
 		}
-		return statements, claimAbsence, nil
+		return isDeleted, claimAbsence, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	memberCounts := make(map[statement]int)
-	for _, statements := range answers {
-		for stated := range statements {
+	memberCounts, isDeletedAnywhere := make(map[statement]int), make(map[statement]bool)
+	for _, answer := range answers {
+		for stated, isDeleted := range answer {
 			memberCounts[stated]++
+			isDeletedAnywhere[stated] = isDeletedAnywhere[stated] || isDeleted
 		}
 	}
 	var list []DeletedEvidence
 	for stated, memberCount := range memberCounts {
-		if memberCount <= c.Council().Membership().FaultLimit() {
+		if memberCount <= c.Council().Membership().FaultLimit() || !isDeletedAnywhere[stated] {
 			continue
 		}
 		evidence, err := certificate.ParseEvidence([]byte(stated.encoded))

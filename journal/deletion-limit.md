@@ -33,6 +33,9 @@ That cutoff moves with each block, so it is rounded down to a day: members that 
 - **A new member did not know where the log starts.** After a raise, the first snapshot may be far later than the limit for years. Taking one's own first snapshot let
   [one peer choose](bugs/storage/start-under-a-hold.md). With 2f + 1 answers, the (f + 1)-th lowest claim is one that an honest peer has reached, and from which an honest peer has the log.
   At first every peer answered with its minimum index. Over f members that joined together then kept each other at 0, so a peer with a gap now gives no answer.
+- **One check before a request was not enough.** The S3 client repeats a stalled DELETE after 30 s, and a model that tested the fix lost a last copy that way, 29 s after the hold.
+  A pending request is now cancelled within 10 ms of a refusal (`TestHoldCancelsAStalledDeletionBeforeItIsRepeated`).
+- **An old disk may have evicted what the peers deleted.** Its lost objects count as damage, so it adopts the peers' minimum index for a damaged segment too, but does not move its start.
 
 ## What remains
 

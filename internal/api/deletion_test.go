@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // runWithDeletedStart calls test once the entries of prepare have been deleted, and 40 approvals after them.
@@ -44,6 +45,11 @@ func TestEvidenceIsListedAfterTheDeletionOfItsEntry(t *testing.T) {
 		deleted, err := f.client.ListDeletedEvidence(ctx, auditor)
 		if err != nil || len(deleted) != 1 || deleted[0].Index != old.Certificate.Index || deleted[0].Evidence.Member() != 3 {
 			t.Fatalf("ListDeletedEvidence = %v, %v; expected member 3 at index %d", deleted, err, old.Certificate.Index)
+		}
+		// A member confirms the evidence that it retains, or f + 1 statements could be missing while members differ in their starts.
+		stated := require.Value(f.connectReader("auditor-0").ListEvidence(ctx, &bulwarkv1.ListEvidenceRequest{IncludesDeleted: true})).GetDeletedEvidence()
+		if len(stated) != 2 || stated[0].GetIsRetained() || !stated[1].GetIsRetained() {
+			t.Fatalf("the member states %v, expected deleted and then retained evidence", stated)
 		}
 	})
 }

@@ -20,6 +20,9 @@ import (
 // once a certified snapshot shows that the source's first entry has expired, so no source can hide a retained entry.
 // Of the members' claims it takes the (f + 1)-th lowest, so f members can neither hide an expired entry nor deny a deletion.
 
+// startRetryInterval separates the attempts to prove one claim, since the cause of a failure may be transient.
+const startRetryInterval = time.Minute
+
 // ErrDeleted means that the council has deleted an entry after its retention. Like ErrNoSource, it says nothing about the entry.
 var ErrDeleted = errors.New("the council has deleted it after its retention")
 
@@ -51,8 +54,9 @@ type startClaims struct {
 
 	// mutex serializes the checks, and guards the fields below.
 	mutex sync.Mutex
-	// unprovedHeight is the last selected claim whose proof has failed.
+	// unprovedHeight is the last selected claim whose proof has failed, at unprovedAt.
 	unprovedHeight uint64
+	unprovedAt     time.Time
 	// invalidHeights has the last claim of each member at which no segment starts, and reportedHeights the last with a warning.
 	invalidHeights, reportedHeights [certificate.MaxMemberCount]uint64
 }
@@ -77,6 +81,9 @@ func (r *Reader) getStart() logStart {
 func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logStart, error) {
 	r.starts.mutex.Lock()
 	defer r.starts.mutex.Unlock()
+	if r.readClock().Sub(r.starts.unprovedAt) >= startRetryInterval {
+		r.starts.unprovedHeight = 0
+	}
 	for {
 		claims := r.listClaims(tip)
 		if len(claims) == 0 {
@@ -99,7 +106,7 @@ func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logSta
 		case errors.Is(err, errNoBoundary):
 			r.starts.invalidHeights[selected.id] = selected.height
 		default:
-			r.starts.unprovedHeight = selected.height
+			r.starts.unprovedHeight, r.starts.unprovedAt = selected.height, r.readClock()
 		}
 		if !errors.Is(err, errNoSnapshot) || r.config.Source == nil { // a Source without snapshots has simply lost a file
 			r.config.OnWarning(fmt.Errorf("%s starts at height %d, and does not prove that the earlier entries have expired: %w", selected.name, selected.height, err))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -279,4 +280,26 @@ func TestStartIsCheckedAgainAfterATransientFailure(t *testing.T) {
 		reader := newHistoryReader(t, h, Config{Member: member, Timeout: time.Hour}, handlers...)
 		require.Equal(t, "the start of the replay", require.Value(reader.Replay(t.Context(), ReplayOptions{})).FirstIndex, h.Source.Store.GetStart().LogSize)
 	}
+}
+
+func TestStartIsProvedAgainAfterATransientFailure(t *testing.T) {
+	t.Parallel()
+	h, _ := newDeletedHistory(t)
+	var isDown atomic.Bool
+	honest := serveLedger(t, h, h.Source).newHandler()
+	handler := routeByPath("snapshot", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isDown.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		honest.ServeHTTP(writer, request)
+	}), honest)
+	reader := newHistoryReader(t, h, Config{}, slices.Repeat([]http.Handler{handler}, testMemberCount)...)
+	isDown.Store(true)
+	_, err := reader.Replay(t.Context(), ReplayOptions{})
+	require.Equal(t, "whether a replay fails while no snapshot is served", err != nil, true)
+	isDown.Store(false)
+	reader.readClock = chaintest.GenesisTime.Add(startRetryInterval).Time
+	_, err = reader.Replay(t.Context(), ReplayOptions{})
+	require.NoError(t, err)
 }

@@ -55,6 +55,10 @@ func (m *member) getDeletionLimit() certificate.Timestamp {
 	return m.ledger.GetDeletionLimit()
 }
 
+func (m *member) mayBeDeleted(blockTime time.Time) bool {
+	return m.ledger.Machine.Directory().MayExpireBy(certificate.TimestampOf(blockTime), certificate.TimestampOf(time.Now()))
+}
+
 // deleteArchivedObjects follows the member's own deletions.
 func (m *member) deleteArchivedObjects() error {
 	return m.archiver.DeleteExpired(m.ctx, time.Now(), archiveDeletionPassCount*m.getStorageTaskInterval())

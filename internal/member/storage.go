@@ -19,7 +19,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
-	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 const (
@@ -97,7 +96,7 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 		return err
 	}
 	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, m.ledger.VerifyLinkedQC, newThrottle(archiveBytesPerSecond), m.logger)
-	archiver.IsCurrent, archiver.MinRetention = m.isCurrent, state.MinRetentionDays*24*time.Hour
+	archiver.IsCurrent, archiver.MayBeDeleted = m.isCurrent, m.mayBeDeleted
 	countUnarchived, m.archiver = archiver.CountUnarchived, archiver
 	m.group.Go(func() error { m.monitorArchive(); return nil })
 	m.runStorageTask("archive", factory, func() error {

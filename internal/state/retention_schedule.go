@@ -103,3 +103,12 @@ func (s *expirySchedule) computeDeletionLimit() certificate.Timestamp {
 	}
 	return s.cutoff - s.cutoff%certificate.Timestamp(day.Microseconds())
 }
+
+// MayExpireBy reports whether the entries of blockTime can have expired at now, whatever blocks have followed d.
+func (d *Directory) MayExpireBy(blockTime, now certificate.Timestamp) bool {
+	dayCount := d.registry.retention.dayCount
+	if now.Sub(d.time) >= DeletionNotice { // a shorter retention may be in force
+		dayCount = MinRetentionDays
+	}
+	return blockTime <= d.expirySchedule.expiryTime || dayCount > 0 && now.Sub(blockTime) >= time.Duration(dayCount)*day
+}

@@ -109,3 +109,22 @@ func TestSuccessorKeepsTheRetentionAndItsHolds(t *testing.T) {
 	successor := require.Value(buildRegistry(require.Value(inheritance.Settings.Encode()), h.now()))
 	require.Equal(t, "the successor's settings", fmt.Sprint(successor.retention), "{90 [a]}")
 }
+
+func TestStaleStateBoundsWhatCanHaveExpired(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		dayCount      uint32
+		age, stateAge time.Duration
+		expected      bool
+	}{
+		{0, 400 * day, day, false}, {0, 400 * day, DeletionNotice, true}, {0, 80 * day, DeletionNotice, false},
+		{200, 150 * day, day, false}, {200, 250 * day, day, true}, {200, 150 * day, DeletionNotice, true},
+	} {
+		h := newHarness(t)
+		if test.dayCount > 0 {
+			h.applyChanges(setRetention(test.dayCount))
+		}
+		now := h.now().Add(test.stateAge)
+		require.Equal(t, fmt.Sprintf("the result for %+v", test), h.leader.Directory().MayExpireBy(now.Add(-test.age), now), test.expected)
+	}
+}

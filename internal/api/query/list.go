@@ -66,8 +66,10 @@ func (s *Service) ListEvidence(ctx context.Context, message *bulwarkv1.ListEvide
 		if conviction.Index >= max(message.GetStartIndex(), retainedIndex) {
 			indexes = append(indexes, conviction.Index)
 		}
-		if conviction.Index < retainedIndex && message.GetIncludesDeleted() {
-			response.DeletedEvidence = append(response.DeletedEvidence, &bulwarkv1.DeletedEvidence{Index: conviction.Index, Evidence: conviction.Evidence.Encode()})
+		if message.GetIncludesDeleted() {
+			response.DeletedEvidence = append(response.DeletedEvidence, &bulwarkv1.DeletedEvidence{
+				Index: conviction.Index, Evidence: conviction.Evidence.Encode(), IsRetained: conviction.Index >= retainedIndex,
+			})
 		}
 	}
 	response.Certificates, response.NextIndex, err = s.provePage(ctx, indexes)

@@ -26,8 +26,8 @@ var errNotListed = errors.New("the archive does not list the object")
 type Archiver struct {
 	// IsCurrent, if set before the first pass, reports whether the store is known to be near the council's tip.
 	IsCurrent func() bool
-	// MinRetention is the age below which the council cannot have deleted an entry. It is set with IsCurrent.
-	MinRetention time.Duration
+	// MayBeDeleted, which is set with IsCurrent, reports whether the council can have deleted a block of that time since the store's tip.
+	MayBeDeleted func(blockTime time.Time) bool
 
 	archive  *Archive
 	store    *logstore.Store

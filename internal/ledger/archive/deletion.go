@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -17,8 +18,14 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
-// maxRefusalCount refused deletions end a pass, so that a missing permission does not delay the uploads.
-const maxRefusalCount = 64
+const (
+	// maxRefusalCount refused deletions end a pass, so that a missing permission does not delay the uploads.
+	maxRefusalCount = 64
+	// limitPollInterval separates the checks of the deletion limit while a request is pending.
+	limitPollInterval = 10 * time.Millisecond
+)
+
+var errOverDeletionLimit = errors.New("a legal hold or the retention covers the object")
 
 // deletionBound is the start of the store's log and its minimum index at one time.
 type deletionBound struct {
@@ -90,11 +97,11 @@ func (a *Archiver) deleteObjects(ctx context.Context, objects []expiredObject) (
 		if err = a.archive.credentials.refresh(ctx); err != nil || len(refusals) == maxRefusalCount {
 			break
 		}
-		if !a.store.CanDelete(object.time) {
-			refusedTime = min(cmp.Or(refusedTime, object.time), object.time)
+		err = a.deleteObject(ctx, object)
+		if errors.Is(err, errOverDeletionLimit) {
+			refusedTime, err = min(cmp.Or(refusedTime, object.time), object.time), nil
 			continue
 		}
-		err = a.archive.client.RemoveObject(ctx, a.archive.bucket, a.archive.prefix+object.name, minio.RemoveObjectOptions{})
 		if err == nil {
 			delete(refusalCounts, object.name)
 			deletedCount++
@@ -114,6 +121,34 @@ func (a *Archiver) deleteObjects(ctx context.Context, objects []expiredObject) (
 		err = errors.Join(fmt.Errorf("the server has refused %d objects, the first %w", len(refusals), refusals[0]), err)
 	}
 	return refusedTime, err
+}
+
+// deleteObject cancels its request once Store.CanDelete refuses, since a dial can stall and the client repeats a failed request.
+func (a *Archiver) deleteObject(ctx context.Context, object expiredObject) error {
+	if !a.store.CanDelete(object.time) {
+		return errOverDeletionLimit
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	group.Go(func() {
+		ticker := time.NewTicker(limitPollInterval)
+		defer ticker.Stop()
+		for a.store.CanDelete(object.time) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+		}
+		cancel(errOverDeletionLimit)
+	})
+	err := a.archive.client.RemoveObject(ctx, a.archive.bucket, a.archive.prefix+object.name, minio.RemoveObjectOptions{})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // listExpiredObjects returns the objects before bound. A snapshot serves the segments up to the next one.

@@ -164,3 +164,27 @@ func TestCertificateOfTheNewestSnapshotFollowsADeletion(t *testing.T) {
 	require.NoError(t, archiver.DeleteExpired(ctx, time.Now(), 0))
 	require.Equal(t, "whether the certificate outlasts its snapshot", slices.Contains(f.listObjectNames(), name), false)
 }
+
+func TestHoldCancelsAStalledDeletionBeforeItIsRepeated(t *testing.T) {
+	t.Parallel()
+	var isHeld atomic.Bool
+	f := newProxiedFixture(t, func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Method != http.MethodDelete || isHeld.Swap(true) {
+			return false
+		}
+		<-request.Context().Done() // the first request stalls, and is never applied
+		return true
+	})
+	archiver, sealed := f.newArchiver(Config{}), f.store.ListSealed()
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	f.deleteLocallyBefore(sealed[2])
+	f.store.SetDeletionLimit(func() certificate.Timestamp {
+		if isHeld.Load() {
+			return 0
+		}
+		return f.Tip.Time
+	})
+	require.NoError(t, archiver.DeleteExpired(t.Context(), time.Now(), 0))
+	require.Equal(t, "whether a deletion was requested", isHeld.Load(), true)
+	f.requireObjects(sealed...)
+}

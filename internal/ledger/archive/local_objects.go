@@ -65,7 +65,7 @@ func (a *Archiver) skipPossiblyDeleted(sealed []logstore.SealedSegment) []logsto
 
 // isPossiblyDeleted reports whether the council may have deleted data of blockTime without this machine's knowledge.
 func (a *Archiver) isPossiblyDeleted(blockTime time.Time) bool {
-	return !a.isCurrent() && time.Since(blockTime) > a.MinRetention
+	return !a.isCurrent() && a.MayBeDeleted(blockTime)
 }
 
 func (a *Archiver) isCurrent() bool { return a.IsCurrent == nil || a.IsCurrent() }

@@ -59,9 +59,13 @@ func TestRemovedMachineDoesNotUndoADeletionInTheArchive(t *testing.T) {
 	archiver, sealed := f.newArchiver(Config{}), f.store.ListSealed()
 	require.NoError(t, archiver.Synchronize(t.Context()))
 	archiver.IsCurrent = func() bool { return false }
-	archiver.MinRetention = time.Since(f.Tip.Time.Time()) // every sealed segment is older
+	archiver.MayBeDeleted = func(time.Time) bool { return true }
 	f.removeObjects(sealed[0].FileName(), sealed[1].FileName(), sealed[3].FileName())
 	require.Equal(t, "whether the pass reports the objects", archiver.Synchronize(t.Context()) != nil, true)
 	require.NoError(t, archiver.Synchronize(t.Context()))
 	f.requireObjects(sealed[2:]...)
+
+	archiver.MayBeDeleted = func(time.Time) bool { return false } // as in a halted council without a retention
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	f.requireObjects(sealed...)
 }

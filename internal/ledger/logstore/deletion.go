@@ -142,6 +142,17 @@ func (s *Store) FindFirstMissingIndex() (index uint64, found bool) {
 	return max(missing[0].Start.LogSize, current.start.minIndex), true
 }
 
+// FindFirstGapIndex is FindFirstMissingIndex for the damaged segments too.
+func (s *Store) FindFirstGapIndex() (index uint64, found bool) {
+	gaps := s.Gaps()
+	if len(gaps) == 0 || !gaps[len(gaps)-1].IsDamaged {
+		return s.FindFirstMissingIndex()
+	}
+	current := s.view.Load()
+	damaged, found := current.findWritten(segment.NewHeightTarget(gaps[len(gaps)-1].FirstHeight))
+	return max(damaged.Start.LogSize, current.start.minIndex), found
+}
+
 // EdgeSource returns the untrusted Hashes of an Edge at logSize.
 type EdgeSource func(logSize uint64) ([]segment.Hash, error)
 
@@ -182,7 +193,7 @@ func (s *Store) advanceStart(ctx context.Context, source EdgeSource) (isMoved bo
 	// The start passes a gap in any case, because proofs need the edge in place of the missing segments.
 	canAdvance := func() bool { return hasGap || s.CanDelete(first.Start.Time) }
 	if !canAdvance() {
-		return false, s.restoreMinIndex(current.start)
+		return false, s.restoreMinIndex(current.start, adjacent)
 	}
 	var edge Edge
 	for _, target := range targets {
@@ -191,7 +202,7 @@ func (s *Store) advanceStart(ctx context.Context, source EdgeSource) (isMoved bo
 		}
 	}
 	if !canAdvance() {
-		return false, s.restoreMinIndex(current.start)
+		return false, s.restoreMinIndex(current.start, adjacent)
 	}
 	if err == nil {
 		err = s.storeLogStart(logStart{current.start.minIndex, edge})
@@ -202,9 +213,11 @@ func (s *Store) advanceStart(ctx context.Context, source EdgeSource) (isMoved bo
 	return true, nil
 }
 
-// restoreMinIndex lowers the minimum index to the start of the log.
-func (s *Store) restoreMinIndex(start logStart) error {
-	if start.minIndex == start.edge.Start.LogSize {
+// restoreMinIndex lowers the minimum index to the start of the log, unless one of
+// kept is damaged. The index may then have been raised because no peer can repair that.
+func (s *Store) restoreMinIndex(start logStart, kept []SealedSegment) error {
+	hasDamage := slices.ContainsFunc(kept, func(sealed SealedSegment) bool { return s.isDamaged(sealed.SegmentRange) })
+	if hasDamage || start.minIndex == start.edge.Start.LogSize {
 		return nil
 	}
 	return s.storeLogStart(logStart{start.edge.Start.LogSize, start.edge})

@@ -8,11 +8,11 @@ import (
 	"sync"
 )
 
-// adoptPeersMinIndex ends the backfill of entries that the peers have deleted before a hold, a notice or a raised
+// adoptPeersMinIndex ends the backfill and the repair of entries that the peers have deleted before a hold, a notice or a raised
 // retention. The state does not say where they stopped. It deletes no file, and changes nothing unless such a gap exists.
 func (c *Client) adoptPeersMinIndex(ctx context.Context) error {
 	store := c.ledger.Store
-	if _, hasGap := store.FindFirstMissingIndex(); !hasGap || !c.ledger.HasState() {
+	if _, hasGap := store.FindFirstGapIndex(); !hasGap || !c.ledger.HasState() {
 		return nil
 	}
 	if retention := c.ledger.Machine.Directory().GetRetention(); retention.DeletionLimit == retention.ExpiryTime {
@@ -20,7 +20,7 @@ func (c *Client) adoptPeersMinIndex(ctx context.Context) error {
 	}
 	membership := c.ledger.Council().Membership()
 	minIndex := selectMinIndex(fetchMinIndexes(ctx, c.listBackgroundPeers(membership)), membership.FaultLimit())
-	if missingIndex, found := store.FindFirstMissingIndex(); !found || missingIndex >= minIndex || minIndex >= store.Tip().Header.LogSize {
+	if gapIndex, found := store.FindFirstGapIndex(); !found || gapIndex >= minIndex || minIndex >= store.Tip().Header.LogSize {
 		return nil
 	}
 	c.config.Logger.Info("the peers have deleted entries that this member lacks", "first_retained_index", minIndex)

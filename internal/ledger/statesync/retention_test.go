@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -183,4 +185,24 @@ func TestPeerClaimsNoStartThatAHoldCanStillPrevent(t *testing.T) {
 	require.NoError(t, h.Source.Store.SetMinIndex(400))
 	chunks := listChunks(NewServer(h.Source, 1<<40), request{kind: requestMinIndex})
 	require.Equal(t, "the claimed index", binary.BigEndian.Uint64(chunks[0]), 0)
+}
+
+func TestDamageThatThePeersHaveDeletedIsNoGapUnderAHold(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	h.GrowUntilExpiry()
+	localDisk := h.SourceDisk.Clone(1)
+	require.NoError(t, localDisk.FlipBit(ledgertest.GetSegmentPath(t, localDisk, len(h.Source.Store.ListSealed())-3), 100, 0))
+	h.DeleteExpired(h.Source)
+	h.Govern(certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"}).GrowKept(20)
+	local, ctx := h.OpenLedger(localDisk, ledgertest.NoSnapshotLag), newTestContext(t)
+	client := newNetwork(t, h.Source).newClient(local)
+	require.NoError(t, client.CatchUp(ctx))
+	sealed := local.Store.ListSealed()
+	require.Equal(t, "whether the scrub finds damage", errors.Is(local.Store.Scrub(ctx, sealed[2].Start.BlockCount, func(context.Context, int) error { return nil }), segment.ErrDamaged), true)
+	for range 2 {
+		require.NoError(t, client.DeleteExpired(ctx))
+		require.Equal(t, "the number of gaps", len(local.Store.Gaps()), 0)
+	}
+	require.Equal(t, "the start and the deleted segments", local.Store.GetStart().LogSize+uint64(len(sealed)-len(local.Store.ListSealed())), 0)
 }

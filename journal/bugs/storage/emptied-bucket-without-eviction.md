@@ -7,7 +7,7 @@
 **Cause.** Only the objects of evicted segments were listed again. The scrub found the others one at a time, over 30 days.
 
 **Fix.** Each pass of the archiver lists one page for the objects of local segments, and the whole archive after a loss. The snapshots are listed once an hour.
-A removed machine would then have undone each deletion of the members within seconds, so a machine that is not current does not upload a missing start that is over 90 days old.
+A removed machine would then have undone each deletion of the members within seconds, so a machine that is not current does not upload a missing start that a retention may have ended.
 
 **Cost.** One more listing request every 20 s.
 

@@ -2412,12 +2412,14 @@ func (x *ListEvidenceRequest) GetIncludesDeleted() bool {
 	return false
 }
 
-// Evidence whose entry the member has deleted after the council's retention. The
+// Evidence whose entry a member may have deleted after the council's retention. The
 // evidence verifies by itself, but its index is only the member's claim.
 type DeletedEvidence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Evidence      []byte                 `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Evidence []byte                 `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// This member still has the entry, and only confirms it for the members that have deleted it.
+	IsRetained    bool `protobuf:"varint,3,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2464,6 +2466,13 @@ func (x *DeletedEvidence) GetEvidence() []byte {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *DeletedEvidence) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 type ListEvidenceResponse struct {
@@ -4103,10 +4112,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x13ListEvidenceRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12)\n" +
-	"\x10includes_deleted\x18\x02 \x01(\bR\x0fincludesDeleted\"C\n" +
+	"\x10includes_deleted\x18\x02 \x01(\bR\x0fincludesDeleted\"d\n" +
 	"\x0fDeletedEvidence\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bevidence\x18\x02 \x01(\fR\bevidence\"\xa1\x01\n" +
+	"\bevidence\x18\x02 \x01(\fR\bevidence\x12\x1f\n" +
+	"\vis_retained\x18\x03 \x01(\bR\n" +
+	"isRetained\"\xa1\x01\n" +
 	"\x14ListEvidenceResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
