@@ -29,6 +29,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [checkpoints](checkpoints.md): Cosigning the log without a log key or a WAL record
 - [evidence-under-floods](evidence-under-floods.md): Evidence while the signer floods
 - [overdue-inputs](overdue-inputs.md): 
+- [cuts-as-evidence](cuts-as-evidence.md): Two cuts or two view changes convict nobody
 
 ## Speed
 
@@ -123,6 +124,8 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [suspended-hosts](suspended-hosts.md): Expiring approvals in time that the members did not measure
 - [time-discontinuity](time-discontinuity.md): Ending approvals after an outage that nobody measured
 - [source-age](source-age.md): The age of a halted log and of a mirror, and a client's wrong clock
+- [search-of-forged-fields](search-of-forged-fields.md): Why the search missed the attacks on manifests, and what it does now
+- [time-step](time-step.md): The council ages approvals by a step of the wall clocks
 
 ## Testing and layout
 
