@@ -13,14 +13,12 @@ import (
 func newAcknowledgeCommand() *cobra.Command {
 	var flags submitFlags
 	var target targetFlags
-	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "acknowledge --principal PRINCIPAL --id ID",
 		Short: "Log that you have examined another's use of break-glass",
-		Long: `Show a use of break-glass on standard error, ask for confirmation, and acknowledge
-it. It takes one principal other than the requester: a holder of a role whose review
-was waived, an administrator or an auditor. "pending --unacknowledged" lists those
-that wait.
+		Long: `Acknowledge a use of break-glass, which is shown on standard error. It takes one
+principal other than the requester: a holder of a role whose review was waived, an
+administrator or an auditor. "pending --unacknowledged" lists those that wait.
 
 Exit codes: 0 acknowledged, 1 error, 2 usage, 3 denied, 4 no certificate in time.`,
 		Args: cobra.NoArgs,
@@ -37,18 +35,12 @@ Exit codes: 0 acknowledged, 1 error, 2 usage, 3 denied, 4 no certificate in time
 			if err := s.showForReview(report); err != nil {
 				return err
 			}
-			if !isConfirmed {
-				if err := confirmRequest(s.command, "Acknowledge", "acknowledgment"); err != nil {
-					return err
-				}
-			}
 			return flags.submitRequest(s, &certificate.Request{Kind: certificate.RequestAcknowledge, Target: used.Entry.Request.AsTarget()})
 		}),
 	}
 	flags.addTo(command)
 	flags.addReasonFlag(command)
 	target.addTo(command)
-	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	requireFlags(command, "principal")
 	return command
 }

@@ -56,7 +56,7 @@ certificate in time.`,
 				if isApproval {
 					verb = "Approve"
 				}
-				if err := confirmRequest(s.command, verb, "review"); err != nil {
+				if err := confirmReview(s.command, verb); err != nil {
 					return err
 				}
 			}
@@ -123,15 +123,15 @@ func (s *session) describeReviewDelay() string {
 	return ""
 }
 
-// confirmRequest asks whether to sign a request of the kind noun, such as "review", for the request that was shown.
-func confirmRequest(command *cobra.Command, verb, noun string) error {
+// confirmReview asks whether to sign a review of the request that was shown.
+func confirmReview(command *cobra.Command, verb string) error {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return newUsageError("standard input is not a terminal; check the request above and pass --yes")
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%s exactly this request? [y/N] ", verb)
 	answer, err := readInterruptibly(command.Context(), func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
 	if answer = strings.ToLower(strings.TrimSpace(answer)); err != nil || answer != "y" && answer != "yes" {
-		return fmt.Errorf("not confirmed; no %s was signed", noun)
+		return errors.New("not confirmed; no review was signed")
 	}
 	return nil
 }
