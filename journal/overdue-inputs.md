@@ -15,7 +15,7 @@ The first design was PBFT's. An origin sends its oldest input to every member af
 |---|---|---|
 | A timer on the commit, of a few T | Eight cuts are ahead of the input, and load decides how long they take. In `test/overload` the p99 from a cut to its commit is 2.8 to 4.0 s. With slow votes T even stays at 250 ms, and such a timer replaces a correct leader in `TestSlowVotesMissNoDeadline`. | The timer first waits for a fixed number of blocks, and for a limited time on each. |
 | One input for each origin bounds the leader's work | A Byzantine origin can offer each member another input, so ten cause 210 timers. | Each *member* times one input at a time, so the leader owes at most n. Members need not time the same one: under a censor, each ends up at some input that is never committed. |
-| A member complains when its timer ends | With the echo at f + 1, ten liars and one honest member with a lost forward, a slow machine or a bad link replace the leader. `TestMissedDeadlinesOfAMinorityReplaceNoLeader` shows it. | A heartbeat reports a missed deadline, and only a quorum of reports causes a complaint. Every honest member finds a real censor, so that costs no liveness. |
+| A member complains when its timer ends | With the echo at f + 1, ten liars and one honest member with a lost forward, a slow machine or a bad link replace the leader. `TestMissedDeadlinesOfAMinorityReplaceNoLeader` shows it. | A heartbeat reports a missed deadline, and only a quorum of reports causes a complaint. After 40T a member complains by itself. |
 | The input goes ahead of any backlog | 31 inputs of up to 512 units do not fit in a block. One in each block would let a leader, or ten members, add 512 units to every block. | One input in each cut. One of over 16 units goes only at every eighth height, in place of that height's draw. |
 | The input goes inline | A request with its proof has up to 299 units of size, and a cut takes 192. A forgery in an inline group also penalizes its origin, which an input that depends on the state must not. | A field of its own in the cut, for which nobody is penalized. |
 | A member finds the input valid | By which clock, and for how long? An ID at the edge of its window, or an altered QC of an approval that expires, is valid at one member and not at the next. | Validity is that of the committed state at the last block's time. It is checked again every 500 ms, and after the deadline. |
@@ -36,7 +36,12 @@ Other options that were considered, and not built:
 - The member's check first called `ParseInput` and `Machine.Check`. A block leaves out a use with a padded proof, which passes both, so one offer would have replaced every leader until it expired. The check now shares `ParseCandidates` and `findOverdue` with the block, and `TestCheckOverdueAgreesWithTheBlock` compares the two.
 - A member first forwarded the bytes of the offer. A cheap use with a proof that it does not need exceeded the size that a leader takes for a cheap input, and replaced four correct leaders in one run of `TestHostileOffersReplaceNoCorrectLeaderAndDelayNoRequest`. It now forwards the input as a block would order it.
 
-The last two had one cause: a difference between what a member demands and what a correct leader's block does. Any new condition on a block's inputs must also be in `Machine.CheckOverdue`.
+- A model that reviewed the rule pointed out that ten abstaining members make the quorum of reports need every honest one. A leader that kept one behind, or in a bulk catch-up, which dropped the timer, would have stayed for minutes or for good.
+  The timer now outlasts a catch-up, and the quorum is needed only for the first 40T (`TestLeaderThatKeepsOneMemberFromReportingIsReplaced`). A member that cannot reach the leader for that long can then be used against it, as it can after T with a manifest's QC.
+- The same review found that one member's ten costly forwards a second made an idle leader cut 80 times a second. A costly one now costs its sender five times as much.
+- The simulator's censors did not know the new messages, and so ordered overdue inputs. A test of ten censoring leaders then passed even with a planted backoff, which the run of disabled rules showed. They now drop them.
+
+The second and the third had one cause: a difference between what a member demands and what a correct leader's block does. Any new condition on a block's inputs must also be in `Machine.CheckOverdue`.
 
 ## The rule alone, on real processes
 

@@ -7,12 +7,12 @@
 //
 // Invariants, while a quorum of honest members is connected:
 //
-//  1. A timer ends only when the committed state has its input, or no longer allows it. Only a view change, or the
-//     member's own bulk catch-up, restarts it. No message does, and no seal that keeps the leader.
+//  1. A timer ends only when the committed state has its input, or no longer allows it. Only another
+//     view restarts it, and none that starts an epoch under the same leader.
 //  2. A timer waits for a limited number of blocks, and for a limited time on each. That number covers
 //     the window of cuts and a turn for every member, so it does not depend on the load.
 //  3. A member reports a missed deadline only for an input that has passed state.Machine.CheckOverdue since the deadline.
-//  4. Only the reports of a quorum cause a complaint, so f + 1 honest members have each forwarded an input in vain.
+//  4. A complaint needs the reports of a quorum, so that f + 1 honest members have each forwarded an input in vain, or ten times the deadline.
 //  5. A member holds one offer of each origin, and checks one at a time, outside the consensus goroutine. The origin pays for each check.
 //
 // docs/protocol.md has the values.

@@ -9,6 +9,8 @@ import (
 const (
 	// lateCount is the length of a timer, in multiples of T.
 	lateCount = 4
+	// soleLateCount is the time, in multiples of T, from which a member complains without the reports of a quorum.
+	soleLateCount = 10 * lateCount
 	// pipelineBlockCount covers the cuts that a correct leader has made before a forward arrives, and a member that learns of commits later.
 	pipelineBlockCount = 12
 	// A timer waits for blockTimeout on a block whose cut has arrived, and for twice the member's own work on it, up to maxBuildExtension.

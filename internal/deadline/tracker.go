@@ -160,7 +160,7 @@ func (t *Tracker) startCheck(check *Check) {
 
 // FinishCheck takes a check that has run. Whether an input is valid depends on the state, so nobody is penalized for one that is not.
 func (t *Tracker) FinishCheck(now time.Duration, check *Check) {
-	t.isChecking, t.nextCheckAt = false, now+wire.OverdueForwardInterval
+	t.isChecking, t.nextCheckAt = false, now+wire.CheapForwardInterval
 	timed := t.timed
 	if timed == nil || timed.check != check {
 		return
@@ -177,7 +177,9 @@ func (t *Tracker) FinishCheck(now time.Duration, check *Check) {
 	timed.wasCostly = timed.wasCostly || state.IsCostlyOverdue(check.cost)
 	timed.hasMissedDeadline = check.isFinal && timed.timer.isExpired()
 	// The offer may also have a proof that the cost does not cover.
-	t.host.SendToLeader(&wire.OverdueForward{Input: check.input.Bytes(), IsCostly: timed.wasCostly})
+	forward := &wire.OverdueForward{Input: check.input.Bytes(), IsCostly: timed.wasCostly}
+	t.nextCheckAt = now + forward.GetInterval()
+	t.host.SendToLeader(forward)
 }
 
 func (t *Tracker) chargeOrigin(now time.Duration, check *Check) {
@@ -209,12 +211,12 @@ func (t *Tracker) ObserveCommit(ordered []state.Ordered) {
 	}
 }
 
-// ObserveView follows the core into its current view. isSeal reports that it starts an epoch.
-func (t *Tracker) ObserveView(isSeal bool) {
-	if !isSeal && !t.hasViewCommitted {
+// ObserveView follows the core into its current view. isNewEpoch reports that it is the first of an epoch.
+func (t *Tracker) ObserveView(isNewEpoch bool) {
+	if !isNewEpoch && !t.hasViewCommitted {
 		t.backoffShift = min(t.backoffShift+1, maxBackoffShift)
 	}
-	isSameLeader := isSeal && t.core.Leader() == t.leader
+	isSameLeader := isNewEpoch && t.core.Leader() == t.leader
 	t.leader, t.hasViewCommitted = t.core.Leader(), false
 	if t.timed == nil {
 		return
@@ -225,14 +227,15 @@ func (t *Tracker) ObserveView(isSeal bool) {
 	}
 }
 
-// DropTimedInput follows a suspension of the core, during which the member cannot judge its leader. The origin offers the input again.
-func (t *Tracker) DropTimedInput() { t.timed = nil }
-
 // HasMissedDeadline returns wire.Heartbeat.HasMissedDeadline.
 func (t *Tracker) HasMissedDeadline() bool { return t.timed != nil && t.timed.hasMissedDeadline }
 
 // IsLeaderLate reports that this member and enough peers for a quorum have found that the leader has missed a deadline.
+// Much later this member's own finding is enough, since a leader could keep one honest member from reporting.
 func (t *Tracker) IsLeaderLate() bool {
+	if t.HasMissedDeadline() && t.timed.timer.owed >= soleLateCount {
+		return true
+	}
 	return t.HasMissedDeadline() && t.hasQuorum(func(heartbeat *wire.Heartbeat) bool {
 		return heartbeat.HasMissedDeadline && heartbeat.Epoch == t.core.Epoch() && heartbeat.View == t.core.View()
 	})

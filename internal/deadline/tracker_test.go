@@ -20,9 +20,8 @@ const (
 	self = fakepeers.Count
 	late = 250 * time.Millisecond
 	// idleDeadline is the time until a missed deadline under a leader that makes no cut.
-	idleDeadline = late/2 + lateCount*late
-	// tolerance covers the ticks, and the wait for the last check.
-	tolerance = wire.OverdueForwardInterval + 3*peers.TickInterval
+	idleDeadline  = late/2 + lateCount*late
+	tickTolerance = 3 * peers.TickInterval
 )
 
 // harness is a Tracker with its Core, its Host and its peers.
@@ -122,12 +121,15 @@ func (h *harness) offerRequest(origin certificate.MemberID, paddingSize int) *st
 func (h *harness) requireMissedDeadline(timeout time.Duration, step func()) {
 	h.t.Helper()
 	start := h.now
-	for h.runTick(); !h.HasMissedDeadline() && h.now-start <= timeout+tolerance; h.runTick() {
+	h.runTick()
+	// The last check may have to wait for the interval of the previous forward.
+	latest := timeout + h.forwards[0].GetInterval() + tickTolerance
+	for ; !h.HasMissedDeadline() && h.now-start <= latest; h.runTick() {
 		if step != nil && (h.now-start)%(100*time.Millisecond) == 0 {
 			step()
 		}
 	}
-	if (h.now - start - timeout).Abs() > tolerance {
+	if h.now-start < timeout-tickTolerance || h.now-start > latest {
 		h.t.Fatalf("HasMissedDeadline is %t after %s, expected it to be set after %s", h.HasMissedDeadline(), h.now-start, timeout)
 	}
 }
@@ -234,6 +236,37 @@ func TestOnlyAQuorumOfReportsInTheViewMakesTheLeaderLate(t *testing.T) {
 	h.fakePeers.Edit(1, func(peer *fakepeers.Peer) { peer.View = 0 })
 	h.runTick()
 	require.Equal(t, "IsLeaderLate with 5 reports", h.IsLeaderLate(), true)
+}
+
+func TestOwnReportIsEnoughAfterTenDeadlines(t *testing.T) {
+	h := startHarness(t)
+	h.offerRequest(1, 0)
+	h.runFor(soleLateCount * late)
+	require.Equal(t, "IsLeaderLate", h.IsLeaderLate(), false)
+	h.runFor(late)
+	require.Equal(t, "IsLeaderLate", h.IsLeaderLate(), true)
+}
+
+// The leader drops the forwards that exceed that rate.
+func TestForwardsKeepTheirIntervals(t *testing.T) {
+	h := startHarness(t)
+	const duration = 5 * time.Second
+	for end := h.now + duration; h.now < end; h.runTick() {
+		if h.timed != nil {
+			h.commitBlock(state.Ordered{Key: h.timed.input.Key()})
+			h.enterView(0, true)
+		}
+		if h.offerCount == 0 {
+			h.offerRequest((h.lastOrigin+1)%self, len(h.forwards)%2*20<<10)
+		}
+	}
+	var total time.Duration
+	for _, forward := range h.forwards[:len(h.forwards)-1] {
+		total += forward.GetInterval()
+	}
+	if total > duration || total < duration/2 {
+		t.Errorf("the intervals of %d forwards sum to %s, expected nearly %s", len(h.forwards), total, duration)
+	}
 }
 
 func TestOriginPaysForItsChecks(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// overdueForwardBurst is how far ahead of wire.OverdueForwardInterval a member's forwards may arrive.
+// overdueForwardBurst is how far ahead of their intervals a member's forwards may arrive.
 const overdueForwardBurst = 2 * time.Second
 
 // overdueQueue has the inputs on which the members time this one as their leader (package deadline). It outlasts a view, since a
@@ -25,7 +25,7 @@ type overdueQueue struct {
 
 func (q *overdueQueue) add(now time.Duration, from certificate.MemberID, forward *wire.OverdueForward) {
 	isTooLarge := !forward.IsCostly && len(forward.Input) > state.MaxCheapOverdueSize
-	if isTooLarge || !q.budgets[from].trySpend(now, wire.OverdueForwardInterval, overdueForwardBurst) {
+	if isTooLarge || !q.budgets[from].trySpend(now, forward.GetInterval(), overdueForwardBurst) {
 		return
 	}
 	if q.forwards[from] == nil {

@@ -48,10 +48,12 @@ func TestSenderPaysForItsOverdueForwards(t *testing.T) {
 	var queue overdueQueue
 	queue.add(0, 1, &wire.OverdueForward{Input: make([]byte, state.MaxCheapOverdueSize+1)})
 	require.Equal(t, "the number of forwards after a large input that is called cheap", queue.count, 0)
-	takenCount := 0
-	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
-		queue.add(now, 1, &wire.OverdueForward{Input: []byte("input")})
-		takenCount += len(queue.take(1)) / len("input")
+	for isCostly, expectedCount := range map[bool]int{false: 120, true: 24} {
+		queue, takenCount := new(overdueQueue), 0
+		for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+			queue.add(now, 1, &wire.OverdueForward{Input: []byte("input"), IsCostly: isCostly})
+			takenCount += len(queue.take(state.CostlyOverdueInterval)) / len("input")
+		}
+		require.Equal(t, "the number of inputs in 10 s and the burst", takenCount, expectedCount)
 	}
-	require.Equal(t, "the number of inputs in 10 s", takenCount, int((10*time.Second+overdueForwardBurst)/wire.OverdueForwardInterval))
 }

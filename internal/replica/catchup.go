@@ -51,7 +51,6 @@ func (r *Replica) RequestBulkSync(now clock.Reading) {
 func (r *Replica) suspendCore() {
 	r.fetcher = fetcherState{}
 	r.core.Suspend()
-	r.deadline.DropTimedInput()
 	r.pool.RefuseAll(ErrNotReady)
 }
 

@@ -47,7 +47,7 @@ func (r *Replica) observeView(cause pacemaker.ViewCause) {
 	r.pacemaker.ObserveView(cause)
 	r.updateTiming()
 	r.orderer.StartView()
-	r.deadline.ObserveView(cause == pacemaker.SealCommitted)
+	r.deadline.ObserveView(isNewEpoch)
 	r.router.ResetView()
 	r.nextHeartbeatAt, r.viewStartedAt, r.isViewCounted = r.now, r.now, isNewEpoch
 	if !r.core.IsSealStored() && isNewEpoch {

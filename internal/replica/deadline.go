@@ -44,6 +44,6 @@ func (r *Replica) tickDeadline(watch pacemaker.Watch, observed *pacemaker.Observ
 		IsBlockPending: observed.NextArrivedAt != 0 || isBehind || !watch.IsQuorumHeard,
 	})
 	if observed.Fault == "" && r.deadline.IsLeaderLate() {
-		observed.Fault = "a quorum reports an overdue input that is in no committed block"
+		observed.Fault = "an overdue input is in no committed block"
 	}
 }

@@ -87,11 +87,15 @@ func (o *observedOrdering) observeMessage(from *node, message wire.Message) {
 	}
 }
 
-// listInputs returns the inputs that message brings to a leader: those of a Forward, or of the known batches of a ManifestQC.
+// listInputs returns the inputs that message brings to a leader: those of a Forward, an overdue one, or those of the known batches of a ManifestQC.
 func (o *observedOrdering) listInputs(message wire.Message) []*state.Input {
 	switch message := message.(type) {
 	case *wire.Forward:
 		return parseInputs(message.Inputs)
+	case *wire.OverdueOffer:
+		return parseInputs(wire.Inputs{message.Input})
+	case *wire.OverdueForward:
+		return parseInputs(wire.Inputs{message.Input})
 	case *wire.ManifestQC:
 		var inputs []*state.Input
 		for _, id := range message.Batches {

@@ -62,9 +62,13 @@ func (s *simulation) countVotes(forged *forgedCut) int {
 	return len(s.checker.honestSignatures[forged.vote])
 }
 
-// isInputForLeader matches the two messages from which a leader learns of inputs.
+// isInputForLeader matches the messages from which a leader learns of inputs.
 func isInputForLeader(from, to *node, message wire.Message) bool {
-	return isMessageOfType[*wire.Forward](from, to, message) || isMessageOfType[*wire.ManifestQC](from, to, message)
+	return isMessageOfType[*wire.Forward](from, to, message) || isMessageOfType[*wire.ManifestQC](from, to, message) || isOverdueInput(from, to, message)
+}
+
+func isOverdueInput(from, to *node, message wire.Message) bool {
+	return isMessageOfType[*wire.OverdueOffer](from, to, message) || isMessageOfType[*wire.OverdueForward](from, to, message)
 }
 
 // isInputOfOrigin matches the messages without which an origin's inputs are not ordered.

@@ -45,7 +45,7 @@ func (s scenario) rewriteHeartbeats(edit func(*wire.Heartbeat)) {
 // ignoreOverdueInputs keeps them from the Byzantine members, which never complain.
 func (s scenario) ignoreOverdueInputs() {
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return to.isByzantine && (isMessageOfType[*wire.OverdueOffer](from, to, message) || isMessageOfType[*wire.OverdueForward](from, to, message))
+		return to.isByzantine && isOverdueInput(from, to, message)
 	})
 	s.rewriteHeartbeats(func(heartbeat *wire.Heartbeat) { heartbeat.TargetView = 0 })
 }
@@ -167,6 +167,37 @@ func TestLeaderThatIgnoresAnOverdueInputIsReplacedAtFullSize(t *testing.T) {
 	s.require(getStatus(s.nodes[12]).Leader != 0, "another leader")
 }
 
+// One honest member never times the leader, as if that kept it behind. The others' reports are then fewer than a quorum.
+func TestLeaderThatKeepsOneMemberFromReportingIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7, 0, 6)
+	origin, excluded := s.nodes[2], s.nodes[3]
+	s.defeatFastPath(origin)
+	s.ignoreOverdueInputs()
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return to == excluded && isOverdueInput(from, to, message)
+	})
+	heartbeats := recordMessages[*wire.Heartbeat](s, excluded)
+	// That is 40T, T / 2 for each of 21 blocks, and the view change.
+	s.requireOrderedAfterOffer(s.createInputs(1, 0)[0], origin, 13*time.Second)
+	s.require(getStatus(origin).Leader != 0 && countMissedDeadlines(heartbeats) == 0, "another leader, without a report of the excluded member")
+}
+
+// The input is offered only once, and the leader gets no forward of it.
+func TestCatchUpDoesNotEndTheDeadline(t *testing.T) {
+	s := startWithDelay(t, localDelay)
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return to.id == 0 && isOverdueInput(from, to, message)
+	})
+	member := s.nodes[2]
+	heartbeats := recordMessages[*wire.Heartbeat](s, member)
+	s.send(s.nodes[1], &wire.OverdueOffer{Input: s.createAction(s.clients.engineers[0]).Encode()}, member)
+	s.runFor(deadlineDuration / 2)
+	member.process.handleEvent(func() { member.process.replica.RequestBulkSync(member.process.readClocks()) })
+	s.runFor(2 * deadlineDuration)
+	s.require(s.result.Coverage[CounterBulkSync] > 0 && countMissedDeadlines(heartbeats) > 0, "a missed deadline after a bulk catch-up")
+}
+
 // Every member runs for only 60 ms in each 360, as behind cuts that take long to build.
 func TestStallsDoNotRestartTheDeadline(t *testing.T) {
 	s := startWithDelay(t, localDelay, 0)
@@ -231,7 +262,7 @@ func (s scenario) startTimers() *certificate.Request {
 	s.defeatFastPath(s.nodes[1])
 	forwards := recordMessages[*wire.OverdueForward](s, s.nodes[1:]...)
 	defer s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return to.id == 0 && (isMessageOfType[*wire.OverdueOffer](from, to, message) || isMessageOfType[*wire.OverdueForward](from, to, message))
+		return to.id == 0 && isOverdueInput(from, to, message)
 	})()
 	request := s.createAction(s.clients.engineers[0])
 	s.submit(request, s.nodes[1])

@@ -269,7 +269,7 @@ func (r *livenessRun) sendRewritten(from *node, original wire.Message, targets [
 	}
 }
 
-// getCensorshipMode returns 0 for a Forward, 1 for the QC of a manifest from its origin, and 2 for one from a member that times it.
+// getCensorshipMode returns 0 for a Forward, 1 for the QC of a manifest from its origin, and 2 for one from a member that times it, or for an overdue input.
 func getCensorshipMode(from *node, message wire.Message) (mode int, carriesInputs bool) {
 	switch message := message.(type) {
 	case *wire.Forward:
@@ -278,6 +278,8 @@ func getCensorshipMode(from *node, message wire.Message) (mode int, carriesInput
 		if message.Origin == from.id {
 			return 1, true
 		}
+		return 2, true
+	case *wire.OverdueOffer, *wire.OverdueForward:
 		return 2, true
 	}
 	return 0, false
@@ -322,7 +324,7 @@ func (r *livenessRun) selectPrincipals(count int) func(*state.Input) bool {
 	}
 }
 
-// splitCensored divides a Forward between its results, and returns a ManifestQC as one of them. Either may be nil.
+// splitCensored divides a Forward between its results, and returns any other message as one of them. Either may be nil.
 func (r *livenessRun) splitCensored(message wire.Message, isCensored func(*state.Input) bool) (allowed, censored wire.Message) {
 	if isCensored == nil {
 		r.count(CounterCensoredMessage)
@@ -342,7 +344,7 @@ func (r *livenessRun) splitCensored(message wire.Message, isCensored func(*state
 	return allowed, makeForwards(filter(inputs, isCensored))[0]
 }
 
-// injectMessage hands a Forward or a ManifestQC to a Byzantine member's replica, and to the chain that replaces its cuts.
+// injectMessage hands a message with inputs to a Byzantine member's replica, and to the chain that replaces its cuts.
 func (r *livenessRun) injectMessage(receiver *process, from *node, message wire.Message) {
 	if chain := &r.attacker.chain; chain.isLeading(r, receiver.node) {
 		chain.addMessage(message)

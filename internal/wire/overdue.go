@@ -12,8 +12,9 @@ import (
 const (
 	// MaxOverdueSize is the size in bytes of the largest input: a request and its proof.
 	MaxOverdueSize = 2*certificate.MaxEncodedRequestSize + 5
-	// OverdueForwardInterval is the least time between two OverdueForward messages of one member.
-	OverdueForwardInterval = 100 * time.Millisecond
+	// CheapForwardInterval and CostlyForwardInterval are the least time from an OverdueForward to its sender's next. A costly one can cause eight cuts.
+	CheapForwardInterval  = 100 * time.Millisecond
+	CostlyForwardInterval = 500 * time.Millisecond
 )
 
 // readOverdueInput accepts an empty input.
@@ -38,6 +39,14 @@ type OverdueForward struct {
 	Input []byte
 	// IsCostly reports that only the blocks at some heights take the input first.
 	IsCostly bool
+}
+
+// GetInterval returns the least time until the sender's next forward.
+func (m *OverdueForward) GetInterval() time.Duration {
+	if m.IsCostly {
+		return CostlyForwardInterval
+	}
+	return CheapForwardInterval
 }
 
 func (*OverdueForward) messageType() messageType { return typeOverdueForward }
