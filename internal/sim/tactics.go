@@ -11,14 +11,14 @@ import (
 
 // action is what a Tactic can do. Byzantine members follow the protocol except where an action interferes.
 type action struct {
-	// weight is how often the search draws the action. It counts as at least one for each variant, so that none is rare.
+	// weight is how often the search draws the action.
 	weight   int
 	variants []string
 	// fields names the fields of Tactic that the action reads, besides its schedule and From.
 	fields []string
 	// altersSignatures makes the run verify members' signatures.
 	altersSignatures bool
-	// round orders the search's first runs, which try each action alone. A new action goes in the last round, so that it changes no earlier run of a seed.
+	// round orders the search's first runs, which try each action alone. A new action goes in the last round, so that it changes no earlier run of a test's seed.
 	round int
 
 	// rewrite sees a message for one honest target. It returns what to send and after what delay, or nil.
