@@ -117,6 +117,9 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 		ctx, cancel := s.newListingContext()
 		defer cancel()
 		findings = append(findings, doctor.CheckExpiries(s.client.ListExpiries(ctx, s.signer, doctor.ExpiryLeadTime))...)
+		if settings, err := s.client.GetSettings(ctx, s.signer); err == nil { // only an administrator or an auditor may read them
+			doctor.QualifyRemoval(findings, settings.Retention, time.Now())
+		}
 	}
 	if retirement := s.client.CheckRetirement(); retirement != nil {
 		// The other findings stay, because a council that halts at a membership change also gets here.

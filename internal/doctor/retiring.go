@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -108,4 +109,22 @@ func CheckVerification(council *certificate.Council, statuses []client.MemberSta
 		removal.add(LevelWarning, "%s", v.Describe())
 	}
 	return removal.finish("the members have verified the log for membership %d, so the disks of removed machines are no longer needed", v.sequence)
+}
+
+// QualifyRemoval replaces a passed removal check of findings with a warning while retention keeps expired entries.
+// The members verify only from their own starts, and a removed machine that had deleted less may have the only copy of the rest.
+func QualifyRemoval(findings []Finding, retention client.Retention, now time.Time) {
+	isPaused := retention.DayCount == 0 || len(retention.LegalHolds) > 0 || !retention.NoticeEnd.IsZero()
+	// The extra day allows for a clock that is behind the log.
+	isRaised := retention.ExpiryTime.After(now.AddDate(0, 0, 1-int(retention.DayCount)))
+	if retention.ExpiryTime.IsZero() || !isPaused && !isRaised {
+		return
+	}
+	for i, finding := range findings {
+		if finding.Check == "removal" && finding.Level == LevelOK {
+			findings[i].Level = LevelWarning
+			findings[i].Message = "the members have verified their logs, but a legal hold, a notice or a longer retention covers expired entries that they may have deleted; " +
+				"keep the disk of a removed machine whose bulwark_log_start_index was below theirs"
+		}
+	}
 }

@@ -3,6 +3,7 @@ package doctor_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -41,6 +42,26 @@ func TestCheckVerification(t *testing.T) {
 		}
 		if problems := listProblems(doctor.CheckVerification(chain.Council, statuses)); !slices.Equal(problems, test.expected) {
 			t.Errorf("%s: problems are %q, expected %q", test.name, problems, test.expected)
+		}
+	}
+}
+
+func TestNoDiskIsReleasedWhileExpiredEntriesAreKept(t *testing.T) {
+	now := time.Now()
+	expiryTime := now.AddDate(0, 0, -90)
+	for name, test := range map[string]struct {
+		retention client.Retention
+		expected  []string
+	}{
+		"a hold before any expiry": {client.Retention{DayCount: 90, LegalHolds: []string{"case"}}, nil},
+		"running deletions":        {client.Retention{DayCount: 90, ExpiryTime: expiryTime}, nil},
+		"a hold":                   {client.Retention{DayCount: 90, ExpiryTime: expiryTime, LegalHolds: []string{"case"}}, []string{"removal warning"}},
+		"a raised retention":       {client.Retention{DayCount: 2557, ExpiryTime: expiryTime}, []string{"removal warning"}},
+	} {
+		findings := []doctor.Finding{{Check: "removal", Level: doctor.LevelOK}}
+		doctor.QualifyRemoval(findings, test.retention, now)
+		if problems := listProblems(findings); !slices.Equal(problems, test.expected) {
+			t.Errorf("%s: problems are %q, expected %q", name, problems, test.expected)
 		}
 	}
 }
