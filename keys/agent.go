@@ -14,8 +14,6 @@ import (
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
-
-	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
@@ -124,7 +122,8 @@ func callAgent[T any](ctx context.Context, socket string, timeout time.Duration,
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s within %s", socket, timeout))
 	defer cancel()
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", socket)
-	for errors.Is(err, syscall.EAGAIN) && wait.Sleep(ctx, agentDialInterval) == nil {
+	for errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil {
+		time.Sleep(agentDialInterval)
 		connection, err = new(net.Dialer).DialContext(ctx, "unix", socket)
 	}
 	if err != nil {
