@@ -2,7 +2,7 @@
 
 **Problem.** After a [suspension of all hosts](suspended-hosts.md), only the current Go client refused an expired approval, and review periods lasted too long.
 
-**Decision.** From rules version 6 the state has the lag that a quorum has logged, and the index at which it last rose. Earlier approvals and pending requests are also aged by it.
+**Decision.** From rules version 6 the state has the offset of the wall clocks that a quorum has logged, and the indexes at which it rose. Each approval and pending request is also aged by the steps since its entry.
 
 | Option | Verdict |
 |---|---|
@@ -13,8 +13,11 @@
 
 The statements take about a second, and a device that has retried throughout the suspension arrives in that second. So a member that sees an unlogged step admits no redemption and no approving review, for at most 10 s.
 
+**Wrong guesses.** My first version kept only the lag and the index of its last increase. A model that tested it found two faults. A further step of 6 s aged fresh approvals by the whole lag of two hours.
+And in a log that was ahead, a suspension only made the lead smaller, so it aged nothing. `TestApprovalIsAgedOnlyByTheStepsAfterIt` shows both.
+
 **Limits.** A faulty member can still have one ordered in that second, and faulty members can hide the step if an honest member was not suspended or is down. The Go client's own check covers both.
-An approval from between two steps is aged by their sum. If the step was an error, `get` reports an approval as expired that becomes usable again. Leases, freezes and quotas still last too long, which is the safe error.
+If the step was an error, `get` reports an approval as expired that becomes usable again. Leases, freezes and quotas still last too long, which is the safe error.
 
 ## The paths that decide on periods and attempts
 

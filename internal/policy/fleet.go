@@ -112,6 +112,38 @@ func (s *Set) NewFleet(request Request, resources certificate.ResourceSet, limit
 		rules = append(rules, found...)
 		return len(found)
 	})
+	return s.groupByRules(request, rules, scopeCount, resources, limit)
+}
+
+// NewReviewerFleet is NewFleet for the review request alone. The forbids that cannot apply to its principal make no groups.
+func (s *Set) NewReviewerFleet(request Request, resources certificate.ResourceSet, limit time.Duration) *Fleet {
+	rules := slices.DeleteFunc(slices.Clone(s.reviewForbids), func(r *rule) bool {
+		return !slices.ContainsFunc(splitByTime(request), func(next Request) bool { return r.mayApplyTo(next.Principal) })
+	})
+	return s.groupByRules(request, rules, TimeCount*len(s.reviewForbids), resources, limit)
+}
+
+// mayApplyTo is false if the scope of r excludes principal, or if its conditions start with `principal has` an attribute that principal lacks.
+func (r *rule) mayApplyTo(principal *Principal) bool {
+	if !r.principal.matchesPrincipal(principal) {
+		return false
+	}
+	if len(r.bodies) == 0 || r.bodies[0].Condition != ast.ConditionWhen {
+		return true
+	}
+	first := r.bodies[0].Body
+	for conjunction, isConjunction := first.(ast.NodeTypeAnd); isConjunction; conjunction, isConjunction = first.(ast.NodeTypeAnd) {
+		first = conjunction.Left
+	}
+	test, isTest := first.(ast.NodeTypeHas)
+	if !isTest || !isVariable(test.Arg, principalVariable) || slices.Contains(builtInAttributes[principalVariable], test.Value) {
+		return true
+	}
+	_, hasAttribute := principal.Attributes.Get(string(test.Value))
+	return hasAttribute
+}
+
+func (s *Set) groupByRules(request Request, rules []*rule, scopeCount int, resources certificate.ResourceSet, limit time.Duration) *Fleet {
 	fleet := &Fleet{set: s, Resources: make([]string, 0, resources.Len()), Work: Work{Duration: time.Duration(scopeCount) * scopeWork}}
 	fleet.isMerged = make([]bool, len(s.rules))
 	indexes, quotaKeys := map[string]uint16{}, map[string]bool{}

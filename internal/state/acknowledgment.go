@@ -124,7 +124,7 @@ func (d *Directory) AwaitsAcknowledgment(request *certificate.Request) bool {
 
 // HasAcknowledgingRole reports whether principal has a role to acknowledge u, which may be its own.
 func (u *BreakGlassUse) HasAcknowledgingRole(principal *Principal) bool {
-	return principal.isAdministratorOrAuditor() || slices.ContainsFunc(u.roles, principal.HasRole)
+	return principal.HasRole(certificate.RoleAdministrator) || principal.HasRole(certificate.RoleAuditor) || slices.ContainsFunc(u.roles, principal.HasRole)
 }
 
 // asReviewed returns u as a pending request whose only review is acknowledgment.
@@ -148,32 +148,25 @@ func (d *Directory) estimateAcknowledgment(principal *Principal, request *certif
 	return work
 }
 
-// evaluateAcknowledgment applies the forbids on reviews, unless that exceeds the charge for a fleet. Break-glass leaves no room
-// for them, so from Rules6 an administrator or an auditor can then acknowledge the use if they allow that for its first resource.
+// evaluateAcknowledgment applies the forbids on reviews, unless that exceeds the charge for a fleet. Break-glass leaves
+// no room for them, so from Rules6 it then groups the resources again, by only the forbids that may apply to principal.
 func (d *Directory) evaluateAcknowledgment(principal *Principal, reviewed *Pending) policy.Result {
-	if reviewed.Request.IsFleet() && d.hasReviewRules(reviewed) {
-		limit := getReviewWorkLimit(reviewed)
-		if d.groupPendingResources(reviewed).Work.Duration+d.estimateReviewRules(principal, reviewed, limit) > limit {
-			return d.evaluateCostlyAcknowledgment(principal, reviewed, limit)
+	if !reviewed.Request.IsFleet() || !d.hasReviewRules(reviewed) {
+		return d.evaluateReview(principal, reviewed)
+	}
+	limit := getReviewWorkLimit(reviewed)
+	remaining := limit - d.groupPendingResources(reviewed).Work.Duration
+	if d.estimateReviewRules(principal, reviewed, limit) <= remaining {
+		return d.evaluateReview(principal, reviewed)
+	}
+	if d.Rules() >= certificate.Rules6 {
+		request := d.newReviewRequest(principal, reviewed)
+		if fleet := d.Policy().NewReviewerFleet(request, reviewed.Request.Resources, remaining); fleet.Work.Duration+fleet.EstimateWork(request, remaining) <= remaining {
+			return fleet.Evaluate(request, nil)
 		}
 	}
-	return d.evaluateReview(principal, reviewed)
-}
-
-func (d *Directory) evaluateCostlyAcknowledgment(principal *Principal, reviewed *Pending, limit time.Duration) policy.Result {
-	request := d.newReviewRequest(principal, reviewed)
-	for request.Resource = range reviewed.Request.Resources.All() {
-		break
-	}
-	if d.Rules() >= certificate.Rules6 && principal.isAdministratorOrAuditor() && d.estimateEvaluation(request) <= limit {
-		return d.Policy().EvaluateReview(request)
-	}
 	return policy.Result{Reason: certificate.ReasonPolicyError, Errors: []string{
-		"the forbids on reviews cost too much to evaluate for the fleet's resources; ask an administrator or an auditor to acknowledge it"}}
-}
-
-func (p *Principal) isAdministratorOrAuditor() bool {
-	return p.HasRole(certificate.RoleAdministrator) || p.HasRole(certificate.RoleAuditor)
+		"the forbids on reviews cost too much to evaluate for the fleet's resources; ask a principal to whom fewer of them apply"}}
 }
 
 func (e *executor) decideAcknowledgment(principal *Principal, request *certificate.Request) certificate.Decision {

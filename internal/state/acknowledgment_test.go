@@ -119,15 +119,18 @@ func TestEarlierRulesNeedNoAcknowledgment(t *testing.T) {
 	}
 }
 
-func TestFleetWithCostlyForbidsIsAcknowledgedByAnAdministratorOrAnAuditor(t *testing.T) {
+func TestLargeFleetIsAcknowledgedByAPrincipalToWhomNoCostlyForbidApplies(t *testing.T) {
+	units := listUnits(2000)
 	forbids := strings.Repeat(`forbid (principal, action == Action::"approval.review", resource) when { principal has maintains && principal.maintains.contains(resource.path) };`, 6) +
-		`forbid (principal == Principal::"admin-1", action == Action::"approval.review", resource);`
-	changes := certificate.ChangeSet{setPolicy(acknowledgmentPolicy + forbids), putPrincipal("audit", "auditor")}
+		`forbid (principal == Principal::"admin-1", action == Action::"approval.review", resource == Resource::"` + units[1000] + `");`
+	maintainer := putPrincipal("maintainer", "auditor")
+	maintainer.Attributes = require.Value(certificate.NewContext(map[string]any{"maintains": []any{units[1000]}}))
+	changes := certificate.ChangeSet{setPolicy(acknowledgmentPolicy + forbids), maintainer}
 	runUnderRules5And6(t, changes, func(h *harness, choose func(_, _ certificate.Reason) certificate.Reason) {
 		const policyError = certificate.ReasonPolicyError
-		for _, acknowledger := range []string{"admin-0", "audit"} {
-			used := h.submit("dee", markBreakGlass(newFleet("push", listUnits(2000)...)), certificate.ReasonBreakGlass)
-			h.submit("boss", newAcknowledgment(used), policyError)
+		for _, acknowledger := range []string{"admin-0", "boss"} {
+			used := h.submit("dee", markBreakGlass(newFleet("push", units...)), certificate.ReasonBreakGlass)
+			h.submit("maintainer", newAcknowledgment(used), policyError)
 			h.submit("admin-1", newAcknowledgment(used), choose(policyError, certificate.ReasonForbidden))
 			h.submit(acknowledger, newAcknowledgment(used), choose(policyError, permitted))
 		}

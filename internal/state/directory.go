@@ -87,7 +87,7 @@ type Directory struct {
 	timeLagReports table[timeLag]
 	timeLag        timeLag
 	timeLead       time.Duration
-	timeStep       timeStep
+	clockOffset    clockOffset
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

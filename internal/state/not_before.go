@@ -67,6 +67,30 @@ func (e *executor) checkSignerAtWindowStart(principal *Principal, keyID certific
 	return reason
 }
 
+// findKeyThatExpiresBeforeWindow returns, from Rules6, a key of approver that has yet to expire, and does by the start of the use window
+// of request. A decision names no keys, so that expiry would stop the approval whichever key has signed the review.
+func (d *Directory) findKeyThatExpiresBeforeWindow(approver *Principal, request *certificate.Request) *Key {
+	if request.NotBefore == 0 || d.Rules() < certificate.Rules6 {
+		return nil
+	}
+	for i := range approver.Keys {
+		if key := &approver.Keys[i]; key.Status <= StatusNotStarted && key.Period.HasExpired(request.NotBefore) {
+			return key
+		}
+	}
+	return nil
+}
+
+// outlastsWindowStart reports whether, from Rules6, the approval that review gives to pending could be redeemed at the start of its use window.
+func (e *executor) outlastsWindowStart(approver *Principal, review *certificate.Request, pending *Pending) bool {
+	if key := e.findKeyThatExpiresBeforeWindow(approver, pending.Request); key != nil {
+		e.details = append(e.details, fmt.Sprintf("key %s of %s expires at %s, which would stop the approval before its use window; have that key revoked first, or ask another reviewer",
+			key.PublicKey.Fingerprint(), approver.Name, key.Period.ExpiresAt.Time().UTC().Format(time.RFC3339)))
+		return false
+	}
+	return e.Rules() < certificate.Rules6 || e.checkSignerAtWindowStart(approver, review.KeyID, pending.Request) == 0
+}
+
 // checkPendingSigner is checkSigner for the requester or an approver of pending. From Rules6 it also applies findExpiryBeforeWindow.
 func (d *Directory) checkPendingSigner(pending *Pending, name string, keyID certificate.KeyID) (*Principal, certificate.Reason) {
 	principal, denial := d.checkSigner(name, keyID)
@@ -82,8 +106,8 @@ func (e *executor) hasEmptyWindow(request *certificate.Request, validitySeconds 
 	if request.NotBefore == 0 || e.Rules() < certificate.Rules6 {
 		return false
 	}
-	opensAt, closesAt := max(e.time, request.NotBefore.Add(e.timeLead)), addSeconds(e.time, validitySeconds).Add(-e.timeStep.duration)
-	difference := e.timeLead + e.timeStep.duration
+	opensAt, closesAt := max(e.time, request.NotBefore.Add(e.timeLead)), addSeconds(e.time, validitySeconds).Add(-e.clockOffset.getLag())
+	difference := e.timeLead + e.clockOffset.getLag()
 	if difference == 0 || opensAt < closesAt {
 		return false
 	}

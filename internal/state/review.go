@@ -182,7 +182,7 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		denial = certificate.ReasonNotReviewer
 	case request.Approve && e.isPastDeadlineByWallClocks(pending):
 		denial = certificate.ReasonReviewExpired
-	case request.Approve && e.Rules() >= certificate.Rules6 && e.checkSignerAtWindowStart(principal, request.KeyID, pending.Request) != 0:
+	case request.Approve && !e.outlastsWindowStart(principal, request, pending):
 		denial = certificate.ReasonNotReviewer
 	case !e.mayCountPasskeyReview(pending, request):
 		denial = certificate.ReasonNotReviewer
@@ -273,10 +273,14 @@ func (d *Directory) listReviewers(pending *Pending, approve bool) (reviewers []*
 
 // checkReviewSigner returns the reviewer, and the reason for which its status keeps review of pending from counting, or 0.
 func (d *Directory) checkReviewSigner(pending *Pending, review Review) (*Principal, certificate.Reason) {
-	if review.Approve {
-		return d.checkPendingSigner(pending, review.Principal, review.KeyID)
+	if !review.Approve {
+		return d.checkSigner(review.Principal, review.KeyID)
 	}
-	return d.checkSigner(review.Principal, review.KeyID)
+	approver, denial := d.checkPendingSigner(pending, review.Principal, review.KeyID)
+	if denial == 0 && d.findKeyThatExpiresBeforeWindow(approver, pending.Request) != nil {
+		denial = certificate.ReasonKeyInactive
+	}
+	return approver, denial
 }
 
 // listApprovers returns those whose approval counts under the policy in force.

@@ -41,10 +41,7 @@ func (l *timeLag) write(builder *cryptobyte.Builder) {
 }
 
 func (l *timeLag) read(input *cryptobyte.String) bool {
-	var duration uint64
-	ok := input.ReadUint64(&duration) && codec.ReadInt64(input, &l.loggedAt)
-	l.duration = time.Duration(duration) // negative in the report of a lead
-	return ok
+	return readSignedDuration(input, &l.duration) && codec.ReadInt64(input, &l.loggedAt) // negative in the report of a lead
 }
 
 // timeLagSection has the body nanoseconds: u64 ‖ logged_at: time.
@@ -101,7 +98,7 @@ func (d *Directory) FindDueTimeLag(id certificate.MemberID, duration time.Durati
 	statement, mayLog := d.newTimeLagStatement(id, int64(duration/time.Second))
 	lag, lead := d.computeTimeLag()
 	isOutdated := (d.findTimeLagReport(id).duration-duration).Abs() > timeLagTolerance || lag != d.timeLag.duration || lead != d.timeLead ||
-		d.computeTimeStep() != d.timeStep.duration
+		d.computeClockOffset() != d.clockOffset.duration
 	return statement, mayLog && isOutdated
 }
 
@@ -132,7 +129,7 @@ func (e *executor) applyTimeLag(statement *certificate.SignedStatement) {
 	e.timeLagReports.put(string([]byte{byte(statement.Signer)}), timeLag{time.Duration(statement.Height) * time.Second, e.time}, math.MaxInt64)
 	duration, lead := e.computeTimeLag()
 	e.timeLead = lead
-	e.updateTimeStep()
+	e.clockOffset = e.clockOffset.moveTo(e.computeClockOffset(), e.logSize)
 	switch {
 	case duration == 0:
 		e.timeLag = timeLag{}

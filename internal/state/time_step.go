@@ -10,30 +10,97 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// After a suspension of all hosts, the log's time omits the suspension until the members restart. From Rules6, the approvals and pending
-// requests from before it are therefore also aged by the time step, which is the lag that a quorum has logged. With f + 1 in place of a
-// quorum, the faulty members and one wrong clock could end every approval again and again.
+// After a suspension of all hosts, the log's time omits the suspension until the members restart. From Rules6, each approval and pending
+// request is therefore also aged by the steps forward that the wall clocks of a quorum have made since its entry. With f + 1 in
+// place of a quorum, the faulty members and one wrong clock could end every approval again and again.
 //
-// The step may come from a bad time source instead. It then ends with the repair of the clocks, so it removes nothing
+// A step may come from a bad time source instead. It then ends with the repair of the clocks, so it removes nothing
 // from the state, and what it blocks can still be revoked, denied or cancelled.
 
-// timeStep is zero unless a quorum has logged a lag.
+const (
+	// maxLeadDecrease is the most by which one statement follows a lead that shrinks by itself, which is no step.
+	maxLeadDecrease = 2 * minTimeLag
+	// maxTimeStepCount bounds clockOffset.steps.
+	maxTimeStepCount = 16
+)
+
+// timeStep is an increase of the clockOffset by the statement at index.
 type timeStep struct {
-	duration time.Duration
-	// index is that of the statement that last increased duration by over timeLagTolerance.
 	index uint64
+	// previousOffset is that of the entries before index, and after any earlier step.
+	previousOffset time.Duration
 }
 
-// timeStepSection has the body nanoseconds: u64 ‖ index: u64.
+// clockOffset is the lag that a quorum has logged, or the negation of such a lead.
+type clockOffset struct {
+	duration time.Duration
+	// steps is immutable, and ascends in both fields. Each previousOffset is below duration.
+	steps []timeStep
+}
+
+// getLag returns how far the wall clocks of a quorum are ahead of the log's time, or 0.
+func (o *clockOffset) getLag() time.Duration { return max(0, o.duration) }
+
+// sumStepsAfter returns the time that the log has omitted since the entry at index.
+func (o *clockOffset) sumStepsAfter(index uint64) time.Duration {
+	for _, step := range o.steps {
+		if index < step.index {
+			return o.duration - step.previousOffset
+		}
+	}
+	return 0
+}
+
+// moveTo returns o after the statement at index has changed its duration.
+func (o *clockOffset) moveTo(duration time.Duration, index uint64) clockOffset {
+	steps, increase := slices.Clone(o.steps), duration-o.duration
+	switch {
+	case increase <= 0:
+		steps = slices.DeleteFunc(steps, func(step timeStep) bool { return step.previousOffset >= duration })
+	case o.duration < 0 && increase <= maxLeadDecrease:
+		for i := range steps {
+			steps[i].previousOffset += increase
+		}
+	case increase > timeLagTolerance:
+		steps = append(steps, timeStep{index, o.duration})
+	}
+	if len(steps) > maxTimeStepCount {
+		// The entries after the smallest step count as older than it, which errs least, and towards an expiry.
+		smallest := 0
+		for i := range maxTimeStepCount {
+			if steps[i+1].previousOffset-steps[i].previousOffset < steps[smallest+1].previousOffset-steps[smallest].previousOffset {
+				smallest = i
+			}
+		}
+		steps[smallest].index = steps[smallest+1].index
+		steps = slices.Delete(steps, smallest+1, smallest+2)
+	}
+	return clockOffset{duration, steps}
+}
+
+func readSignedDuration(input *cryptobyte.String, duration *time.Duration) bool {
+	var nanoseconds uint64
+	ok := input.ReadUint64(&nanoseconds)
+	*duration = time.Duration(nanoseconds)
+	return ok
+}
+
+// timeStepSection has the body nanoseconds: i64 ‖ list<index: u64 ‖ previous_nanoseconds: i64>.
 var timeStepSection = snapshotSection{
 	name:      "time_step",
-	countRows: func(d *Directory) int { return int(min(d.timeStep.duration, 1)) },
+	countRows: func(d *Directory) int { return int(min(d.clockOffset.duration.Abs(), 1)) + len(d.clockOffset.steps) },
 	write: func(d *Directory, builder *cryptobyte.Builder) {
-		builder.AddUint64(uint64(d.timeStep.duration))
-		builder.AddUint64(d.timeStep.index)
+		builder.AddUint64(uint64(d.clockOffset.duration))
+		codec.AddList(builder, d.clockOffset.steps, func(step *timeStep, builder *cryptobyte.Builder) {
+			builder.AddUint64(step.index)
+			builder.AddUint64(uint64(step.previousOffset))
+		})
 	},
 	read: func(d *Directory, input *cryptobyte.String) bool {
-		return codec.ReadInt64(input, &d.timeStep.duration) && input.ReadUint64(&d.timeStep.index)
+		return readSignedDuration(input, &d.clockOffset.duration) &&
+			codec.ReadList(input, &d.clockOffset.steps, maxTimeStepCount, func(step *timeStep, input *cryptobyte.String) bool {
+				return input.ReadUint64(&step.index) && readSignedDuration(input, &step.previousOffset)
+			})
 	},
 }
 
@@ -46,41 +113,33 @@ func (d *Directory) listTimeLagReports() (durations []time.Duration) {
 	return durations
 }
 
-// computeTimeStep returns the highest lag that a quorum of the current members reach.
-func (d *Directory) computeTimeStep() time.Duration {
+// computeClockOffset returns the highest lag that a quorum of the current members reach, or the negation of the highest such lead.
+func (d *Directory) computeClockOffset() time.Duration {
 	if d.Rules() < certificate.Rules6 {
 		return 0
 	}
-	durations := d.listTimeLagReports()
-	return max(0, durations[len(durations)-d.Membership().QuorumSize()])
-}
-
-// updateTimeStep follows a statement of a time lag.
-func (e *executor) updateTimeStep() {
-	switch duration := e.computeTimeStep(); {
-	case duration == 0:
-		e.timeStep = timeStep{}
-	case duration > e.timeStep.duration+timeLagTolerance:
-		e.timeStep = timeStep{duration, e.logSize}
-	default:
-		e.timeStep.duration = duration
-	}
+	durations, quorumSize := d.listTimeLagReports(), d.Membership().QuorumSize()
+	return max(0, durations[len(durations)-quorumSize]) + min(0, durations[quorumSize-1])
 }
 
 // HasUnloggedTimeStep reports whether a wall clock that is lag ahead of council time shows a step that decisions do not allow for yet.
 func (d *Directory) HasUnloggedTimeStep(lag time.Duration) bool {
 	// One tolerance is for the member's own statement, and one for the difference between correct clocks.
-	return d.Rules() >= certificate.Rules6 && min(lag, maxTimeLag) > d.timeStep.duration+2*timeLagTolerance
+	return d.Rules() >= certificate.Rules6 && min(lag, maxTimeLag) > d.clockOffset.duration+2*timeLagTolerance
 }
 
-// isExpiredByWallClocks reports whether the time step prevents a redemption of cited. The log's
-// time ages an approval from after the step correctly, unless its use window is a time of day.
+// isExpiredByWallClocks reports whether a time step prevents a redemption of cited. A use
+// window that starts at NotBefore is a time of day, so the whole lag applies to it.
 func (d *Directory) isExpiredByWallClocks(cited *citedApproval) bool {
-	isAffected := cited.index < d.timeStep.index || cited.request.NotBefore != 0
-	return isAffected && !cited.isRevocation && d.time.Add(d.timeStep.duration) >= cited.expiry
+	omitted := d.clockOffset.sumStepsAfter(cited.index)
+	if cited.request.NotBefore != 0 {
+		omitted = max(omitted, d.clockOffset.getLag())
+	}
+	return !cited.isRevocation && d.time.Add(omitted) >= cited.expiry
 }
 
-// isPastDeadlineByWallClocks reports whether the time step prevents an approval of pending.
+// isPastDeadlineByWallClocks reports whether a time step prevents an approval of pending.
 func (d *Directory) isPastDeadlineByWallClocks(pending *Pending) bool {
-	return pending.Index < d.timeStep.index && d.time.Add(d.timeStep.duration) >= pending.Deadline
+	omitted := d.clockOffset.sumStepsAfter(pending.Index)
+	return omitted > 0 && d.time.Add(omitted) >= pending.Deadline
 }

@@ -39,6 +39,34 @@ func TestTimeStepOfAQuorumEndsEarlierApprovals(t *testing.T) {
 	})
 }
 
+func TestApprovalIsAgedOnlyByTheStepsAfterIt(t *testing.T) {
+	for _, firstOffset := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		h := newHarness(t, setPolicy(attemptPolicy))
+		h.logTimeLag(3, firstOffset)
+		approvals := listNumbered(3, func(int) *result { return h.submit("ann", newAction("once", "rtu/1"), permitted) })
+		offset := firstOffset
+		for range 2 * maxTimeStepCount {
+			offset += 15 * time.Second
+			h.logTimeLag(3, offset)
+		}
+		h.restoreCurrent()
+		h.startAttempt(approvals[0], "", permitted)
+		h.logTimeLag(3, offset+10*time.Minute)
+		h.startAttempt(approvals[1], "", approvalExpired)
+		h.logTimeLag(3, offset)
+		h.startAttempt(approvals[2], "", permitted)
+	}
+}
+
+func TestShrinkingLeadIsNoTimeStep(t *testing.T) {
+	h := newHarness(t, setPolicy(attemptPolicy))
+	approval := h.submit("ann", newAction("once", "rtu/1"), permitted)
+	for lead := 10 * time.Minute; lead >= 0; lead -= 10 * time.Second {
+		h.logTimeLag(3, -lead)
+	}
+	h.startAttempt(approval, "", permitted)
+}
+
 func TestTimeStepEndsALaterWindowByTheWallClocks(t *testing.T) {
 	h := newHarness(t, setPolicy(periodPolicy))
 	h.logTimeLag(3, 30*time.Minute)

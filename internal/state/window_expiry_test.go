@@ -45,6 +45,21 @@ func TestApprovalOfAReviewerWhoExpiresBeforeTheWindowDoesNotCount(t *testing.T) 
 	})
 }
 
+func TestApprovalDoesNotCountWhileAnotherKeyOfItsReviewerWouldExpireBeforeTheWindow(t *testing.T) {
+	h := newHarness(t, setPolicy(periodPolicy), changeKeys(certificate.ChangeAddKeys, "boss", "old"))
+	request := newDelayedAction("close", h.now().Add(2*time.Hour))
+	earlier, later := h.submit("ann", request, reviewRequired), h.submit("ann", request, reviewRequired)
+	h.review("boss", earlier, true, 0)
+	h.applyChanges(setKeyPeriod("boss", "old", h.newPeriod(0, time.Hour)))
+	h.review("lead", earlier, true, 0)
+	h.submit("boss", newReview(later, true), certificate.ReasonNotReviewer)
+	h.commit(time.Hour)
+	h.review("boss", later, true, 0)
+	approval := h.review("lead", later, true, reviewed)
+	h.commit(time.Hour)
+	h.submit("device", h.newUse(certificate.RequestRedeem, approval), permitted)
+}
+
 func TestLaterWindowIsDeniedIfATimeLagOrLeadLeavesNothingOfIt(t *testing.T) {
 	for _, sign := range []time.Duration{1, -1} {
 		h := newHarness(t, setPolicy(periodPolicy))
