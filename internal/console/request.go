@@ -52,7 +52,7 @@ type detailsView struct {
 type stepView struct {
 	describe.Text
 	Step string `json:"step"`
-	// IsUnreadable means that the reader may not open the entry by itself.
+	// IsUnreadable means that the members have not confirmed that the reader may open the entry by itself.
 	IsUnreadable bool `json:"is_unreadable"`
 }
 
@@ -63,14 +63,14 @@ func (c *Console) newStepViews(ctx context.Context, history *client.History, sho
 	if position, isListed := slices.BinarySearchFunc(results, shown, compareIndexes); !isListed {
 		results = slices.Insert(slices.Clone(results), position, shown)
 	}
-	// The members decide what the reader may open. If they do not answer, each step keeps its link.
+	// The members decide what the reader may open. If they do not answer, no step has a link until the next refresh.
 	histories, err := c.client.GetHistories(ctx, c.signer, results)
 	for i, result := range results {
 		step := describe.FormatStep(result.Entry)
 		if cause := history.ExplainUncountedReview(result); cause != nil {
 			step += "; not counted: " + codec.EscapeText(cause.DescribeUncountedReview())
 		}
-		steps = append(steps, stepView{newPageText(result, nil), step, err == nil && histories[i] == nil})
+		steps = append(steps, stepView{newPageText(result, nil), step, err != nil || histories[i] == nil})
 	}
 	return steps
 }

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -148,8 +147,6 @@ func TestHistoryLinksOnlyReadableEntriesInChromium(t *testing.T) {
 	otherReview, ownReview := p.approveRequest("eng-0002", pending), p.approveRequest("eng-0001", pending)
 	p.openEntry(pending)
 	p.waitForText("#details ol", formatIndex(otherReview), "eng-0002 reviewed")
-	// Every step has a link until the members have said which ones the reader may open.
-	p.waitUntil(fmt.Sprintf("document.querySelector(%q) === null", selectButton("details", otherReview)))
 	checkTextOmits(t, p.waitForText("#details ol button", formatIndex(pending)), formatIndex(otherReview))
 	p.clickElement(selectButton("details", ownReview))
 	p.waitForText("#details", ownReview.ID.String())
