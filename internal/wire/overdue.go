@@ -12,8 +12,9 @@ import (
 const (
 	// MaxOverdueSize is the size in bytes of the largest input: a request and its proof.
 	MaxOverdueSize = 2*certificate.MaxEncodedRequestSize + 5
-	// CheapForwardInterval and CostlyForwardInterval are the least time from an OverdueForward to its sender's next. A costly one can cause eight cuts.
-	CheapForwardInterval  = 100 * time.Millisecond
+	// CheapForwardInterval is the least time from an OverdueForward to its sender's next.
+	CheapForwardInterval = 100 * time.Millisecond
+	// CostlyForwardInterval replaces it after a costly input, which can cause eight cuts.
 	CostlyForwardInterval = 500 * time.Millisecond
 )
 
