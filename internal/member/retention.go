@@ -55,8 +55,14 @@ func (m *member) getDeletionLimit() certificate.Timestamp {
 	return m.ledger.GetDeletionLimit()
 }
 
+// mayBeDeleted lets a member that knows of no retention upload, however old its log: the council may be halted, and
+// a member that was only cut off deletes the objects again. A removed machine never would.
 func (m *member) mayBeDeleted(blockTime time.Time) bool {
-	return m.ledger.Machine.Directory().MayExpireBy(certificate.TimestampOf(blockTime), certificate.TimestampOf(time.Now()))
+	directory := m.ledger.Machine.Directory()
+	if retention := directory.GetRetention(); retention.DayCount == 0 && retention.ExpiryTime == 0 && m.isMemberOf(m.ledger.Council().Membership()) {
+		return false
+	}
+	return directory.MayExpireBy(certificate.TimestampOf(blockTime), certificate.TimestampOf(time.Now()))
 }
 
 // deleteArchivedObjects follows the member's own deletions.
