@@ -144,6 +144,10 @@ func TestOpenProposalMarksTheRemovalOfAPrivilegedPrincipal(t *testing.T) {
 			"Changes (3):", `  suspend "admin-0" [SUSPENDS admin]`, `  revoke "auditor-0" [REVOKES auditor]`, `  suspend "eng-0000"`,
 			`SUSPENDS admin: "admin-0"`, `REVOKES auditor: "auditor-0"`)
 
+		// So is a suspension alone, if it waits for reviewers.
+		pending := &certificate.Entry{Decision: certificate.Decision{Requirements: []certificate.Requirement{{Role: certificate.RoleAdministrator, Count: 1}}}}
+		checkLines(t, reader.Describe(pending, changes[:1], true), "Changes (1):", `  suspend "admin-0" [SUSPENDS admin]`, `SUSPENDS admin: "admin-0"`)
+
 		// Any principal may suspend itself, without permission to read the roles.
 		reader.Signer = apitest.NewSigner("eng-0000")
 		checkLines(t, reader.Describe(&certificate.Entry{}, changes[2:], true), "Changes (1):", `  suspend "eng-0000"`)

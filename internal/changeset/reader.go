@@ -48,7 +48,8 @@ func (r Reader) describeValues(entry *certificate.Entry, changes certificate.Cha
 	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }
 	needsState := func(change certificate.Change) bool { return lacksValue(change) || needsCurrentRoles(&change) }
 	// The help desk can give nobody a privilege. The owner of a key, and a principal that suspends itself, may not read the state.
-	if !isOpen || certificate.NeedsHelpdesk(entry.Decision.Requirements) || hasOnlySuspensions(changes) || !slices.ContainsFunc(changes, needsState) {
+	isImmediate := hasOnlySuspensions(changes) && len(entry.Decision.Requirements) == 0
+	if !isOpen || certificate.NeedsHelpdesk(entry.Decision.Requirements) || isImmediate || !slices.ContainsFunc(changes, needsState) {
 		return DescribeLogged(entry, changes, r.Client.Council())
 	}
 	current, err := r.FetchCurrent(changes)
@@ -64,7 +65,7 @@ func (r Reader) describeValues(entry *certificate.Entry, changes certificate.Cha
 	return diff
 }
 
-// hasOnlySuspensions reports whether changes take effect without a review.
+// hasOnlySuspensions reports whether changes may take effect without a review.
 func hasOnlySuspensions(changes certificate.ChangeSet) bool {
 	return !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind != certificate.ChangeSuspend })
 }

@@ -140,3 +140,16 @@ func TestUnknownOutcomeOfAReviewCanBeResolvedInChromium(t *testing.T) {
 	p.waitForText("#response-status", "Your approval is logged")
 	p.waitUntil("document.getElementById('response').hidden && document.getElementById('unknown-outcomes').hidden")
 }
+
+func TestFormWithOtherValuesIsNoRetryInChromium(t *testing.T) {
+	const parameters = "{\n\"percent\": 20,\n\"inlet\": [\n%d\n],\n\"outlet\": [\n%d\n]\n}"
+	p := startBalancedPortal(t, "eng-0000")
+	p.faults <- submissionFault{http.StatusGatewayTimeout, true}
+	p.sendRequest("floodgate.open", "floodgate/north/0042", fmt.Sprintf(parameters, 1, 2))
+	p.waitForText("#request-status", "The outcome is unknown")
+
+	// The lines are the same, in another order.
+	p.sendRequest("floodgate.open", "floodgate/north/0042", fmt.Sprintf(parameters, 2, 1))
+	checkTextOmits(t, p.waitForText("#details-fields", "approved", `"inlet":`), `"inlet":[1]`)
+	p.waitForText("#unknown-outcomes", "is unknown")
+}

@@ -23,14 +23,21 @@ export function listUnanswered(principal) {
 }
 
 /**
- * Returns the same text for forms that differ only in white space or in the order of their lines.
+ * Returns the lines of a field without the white space that the portal ignores, and sorted if their order has no meaning.
+ * @param {string} name
+ * @param {string} text
+ */
+function listLines(name, text) {
+  const lines = text.split("\n").map((line) => line.trim()).filter(Boolean);
+  const isSet = name === "resources" || name === "parameters" && !text.trim().startsWith("{");
+  return isSet ? lines.sort() : lines;
+}
+
+/**
+ * Returns the same text for forms that ask for the same.
  * @param {Submission["content"]} content
  */
-function formatContent(content) {
-  /** @param {string} text */
-  const listLines = (text) => text.split("\n").map((line) => line.trim()).filter(Boolean).sort();
-  return JSON.stringify(Object.keys(content).sort().map((name) => [name, listLines(String(content[name]))]));
-}
+const formatContent = (content) => JSON.stringify(Object.keys(content).sort().map((name) => [name, listLines(name, String(content[name]))]));
 
 /**
  * @param {string} principal

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	// numericNamePattern matches a name that a spreadsheet takes for a number. The group omits the leading zeros and the zero fraction.
+	// numericNamePattern matches a name or a segment that a spreadsheet takes for a number. The group omits the leading zeros and the zero fraction.
 	numericNamePattern = regexp.MustCompile(`^0*([0-9]+)(?:\.0+)?$`)
 	// roundedNumberPattern matches a long number that a spreadsheet has rounded.
 	roundedNumberPattern = regexp.MustCompile(`^[0-9](?:\.[0-9]+)?E\+[0-9]{2}$`)
@@ -24,10 +24,13 @@ type nameSpelling struct{ name, location string }
 
 // foldName returns the same text for the names that another system's export, or a spreadsheet, does not distinguish.
 func foldName(name string) string {
-	if match := numericNamePattern.FindStringSubmatch(name); match != nil {
-		return match[1]
+	segments := strings.Split(strings.ToLower(strings.TrimRight(name, ".")), "/")
+	for i, segment := range segments {
+		if match := numericNamePattern.FindStringSubmatch(segment); match != nil {
+			segments[i] = match[1]
+		}
 	}
-	return strings.ToLower(strings.TrimRight(name, "."))
+	return strings.Join(segments, "/")
 }
 
 func (s nameSpellings) hasName(name string) bool {

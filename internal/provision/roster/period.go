@@ -26,7 +26,7 @@ var (
 	// datePattern matches a cell that is a date, in any order of its fields, or starts with one.
 	datePattern = regexp.MustCompile(`(?i)^(?:[a-z]+,? )?(?:` +
 		`\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?(?:\d\d){1,2}|\d{8}T\d{4,6}Z?|` +
-		`\d\d?(?:st|nd|rd|th|\.)?[- ]?` + monthNames + `(?:[-, ]*(?:\d\d){1,2})?|` + monthNames + ` \d\d?(?:st|nd|rd|th)?,? \d{4})(?:$|[T, ]|[+-]\d\d:)`)
+		`\d\d?(?:st|nd|rd|th|\.)?[- ]?` + monthNames + `(?:[-, ]*(?:\d\d){1,2})?|` + monthNames + `(?: \d\d?(?:st|nd|rd|th)?,?)?[- ]\d{4})(?:$|[T, ]|[+-]\d\d:)`)
 	// boundHeaderPattern matches a header that names a bound, whatever its cells hold.
 	boundHeaderPattern = regexp.MustCompile(`expir|^starts?_?at$|^valid_?(?:from|until|to)$|^(?:start|end)_?(?:date|time)$`)
 )

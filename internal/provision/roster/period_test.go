@@ -81,7 +81,7 @@ func TestCellThatWouldNotLimitAccessIsRefused(t *testing.T) {
 	}
 	for _, date := range []string{
 		expiry, "2027-03-08", "2027/3/8", "3/8/2027", "3/8/27 17:00", "8. 3. 2027", "08.03.2027 17:00", "8 March 2027", "8-Mar", "08-MAR-27", "08MAR2027",
-		"March 8th, 2027", "Mon, 08 Mar 2027 08:00:00 GMT", "20270308T080000Z",
+		"March 8th, 2027", "Jan 2027", "Mon, 08 Mar 2027 08:00:00 GMT", "20270308T080000Z",
 	} {
 		tests["principal;roles;Last day\nann;engineer;"+date] = fmt.Sprintf("line 2: column last_day: %q", date)
 	}

@@ -103,6 +103,7 @@ func checkShift(shift *certificate.Change, principal *client.Principal, now cert
 		}
 		return fmt.Errorf("principal %q is revoked, so this shift would have no holder; give it to another principal, or delete the row", shift.Name)
 	}
+	// A shift that has ended is refused too: it may be a leaver's last day in an export with the column role.
 	for _, role := range shift.Roles {
 		if slices.Contains(principal.Roles, role) {
 			return fmt.Errorf("principal %q has the role %q permanently, so this shift would not limit it; also import a file whose column %s omits that role, or rename the column %s to %[3]s to set the principal's own period",

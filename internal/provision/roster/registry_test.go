@@ -41,6 +41,7 @@ func TestRowWithoutItsApparentEffectIsRefused(t *testing.T) {
 		"principal,roles\nbob,engineer\nAnn,engineer":                             `line 3: "Ann" differs from "ann" in the registry`,
 		"principal,roles\nzoe,engineer\nZOE,engineer":                             `line 3: "ZOE" differs from "zoe" in `,
 		"principal,roles\nann.,engineer":                                          `line 2: "ann." differs from "ann"`,
+		"resource,site\nbreaker/north/007,north":                                  `line 2: "breaker/north/007" differs from "breaker/north/7"`,
 		"principal,roles\n123,engineer":                                           `line 2: "123" differs from "00123"`,
 		"principal,roles\n1.23457E+11,engineer":                                   "line 2: principal \"1.23457E+11\" looks like a number",
 		"principal,roles\nLeaver,engineer":                                        `line 2: "Leaver" differs from "leaver"`,
@@ -53,10 +54,11 @@ func TestRowWithoutItsApparentEffectIsRefused(t *testing.T) {
 		shiftHeader + "bob" + currentShift + "leaver" + laterShift:                `line 3: principal "leaver" is revoked`,
 		shiftHeader + "chief" + strings.Replace(laterShift, "on-call", "duty", 1): `line 2: principal "chief" has the role "duty" permanently`,
 
-		"principal,roles\nann,engineer\nzoe,engineer\nleaver,engineer":  "",
-		"principal,roles,starts_at,expires_at\ncontractor,engineer,,":   "",
-		"resource,site\ntank/a,x\ntank/A,x\ntank/A/1,x\nbreaker/east,x": "",
-		shiftHeader + "leaver" + pastShift + "chief" + laterShift:       "",
+		"principal,roles\nann,engineer\nzoe,engineer\nleaver,engineer":           "",
+		"principal,roles,starts_at,expires_at\ncontractor,engineer,,":            "",
+		"resource,site\ntank/a,x\ntank/A,x\ntank/A/1,x\nbreaker/east,x":          "",
+		shiftHeader + "chief" + strings.Replace(pastShift, "on-call", "duty", 1): "permanently",
+		shiftHeader + "leaver" + pastShift + "chief" + laterShift:                "",
 	} {
 		err := require.Value(readRosterText(t, text)).Check(newRegistry())
 		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {

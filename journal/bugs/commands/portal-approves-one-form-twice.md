@@ -12,6 +12,9 @@ A retry gets `refused` only once its ID has expired. The page lists the open one
 
 **Rejected.** Storing the signed request, which would spare the second touch. It would leave a signed request on a shared device, and would fail once its passkey had been replaced.
 
+**A mistake.** The first version compared forms by their sorted lines. A model that tested it swapped two values in JSON of several lines, and got the earlier form's approval.
+Only resources and `NAME=VALUE` lines are now sorted, which `TestFormWithOtherValuesIsNoRetryInChromium` shows.
+
 **Cost.** A retry needs the passkey again.
 
 **Test.** `TestFormWithAnUnknownOutcomeIsApprovedOnceInChromium`, `TestUnknownOutcomeOfAReviewCanBeResolvedInChromium`, `TestFormWithItsIDGetsTheSameEntryAfterARestart` and `TestOnlyAnExpiryEndsTheUnknownOutcomeOfARetry`.
