@@ -152,7 +152,7 @@ func (d *Directory) findPendingRevocation(keyRowKey string) (index uint64, ok bo
 }
 
 // suspendKeysPendingRevocation suspends each key whose revocation is pending, if its
-// principal is suspended and changes revoke or suspend anything of that principal.
+// principal is suspended or has not started, and changes revoke or suspend anything of that principal.
 // It needs no reviewer, because it takes no right that the principal has now.
 func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) error {
 	var suspensions certificate.ChangeSet
@@ -223,13 +223,17 @@ func (e *executor) applyKeySuspensions(suspensions certificate.ChangeSet) error 
 }
 
 // listKeysPendingRevocation returns the active keys of the principal name whose
-// revocation waits for reviewers, or nothing unless the principal is suspended.
+// revocation waits for reviewers, if the principal is suspended or, from Rules6, if it or the key has not started.
 func (d *Directory) listKeysPendingRevocation(name string) (keys []certificate.PrincipalKey) {
 	principal, ok := d.FindPrincipal(name)
-	if !ok || principal.Status != StatusSuspended {
+	if !ok || principal.Status == StatusRevoked {
 		return nil
 	}
 	for _, key := range principal.Keys {
+		awaitsStart := d.Rules() >= certificate.Rules6 && (principal.Status == StatusNotStarted || key.Status == StatusNotStarted)
+		if principal.Status != StatusSuspended && !awaitsStart {
+			continue
+		}
 		if _, isPending := d.findPendingRevocation(makeKeyRowKey(name, key.ID)); isPending && key.registeredStatus == StatusActive {
 			keys = append(keys, key.PublicKey)
 		}

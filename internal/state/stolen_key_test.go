@@ -104,6 +104,18 @@ func TestNewPeriodRestoresNoKeyWhoseRevocationIsPending(t *testing.T) {
 	}
 }
 
+func TestStartOfAPeriodRestoresNoKeyWhoseRevocationIsPending(t *testing.T) {
+	runUnderRules5And6(t, nil, func(h *harness, _ func(_, _ certificate.Reason) certificate.Reason) {
+		period := h.newPeriod(time.Minute, 0)
+		h.applyChanges(setPeriod("bob", period), setKeyPeriod("ann", "ann-2", period))
+		h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeRevoke, "bob", "bob"), changeKeys(certificate.ChangeRevoke, "ann", "ann", "ann-2")), reviewRequired)
+		h.commit(time.Minute)
+		h.requireKeyStatus("bob", "bob", h.chooseStatus(StatusActive, StatusSuspended))
+		h.requireKeyStatus("ann", "ann-2", h.chooseStatus(StatusActive, StatusSuspended))
+		h.requireKeyStatus("ann", "ann", StatusActive)
+	})
+}
+
 func TestProposalOfAnExpiredAdministratorStaysPending(t *testing.T) {
 	runUnderRules5And6(t, certificate.ChangeSet{putPrincipal("admin-3", "admin")}, func(h *harness, choose func(_, _ certificate.Reason) certificate.Reason) {
 		h.applyChanges(setPeriod("admin-3", h.newPeriod(0, time.Minute)))
