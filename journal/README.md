@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their figu
 its time. [The manual](../README.md) describes today's, and its [glossary](../docs/glossary.md) defines the terms.
 
 Models wrote the code and these entries, and did every review, trial and check that they report; no person took part. *The first release* is
-commit `0ca65fc`, *the second release* `27bbcc9`, and *the third* `263f522`. P1 to P8 are the [promises](../docs/threat-model.md#promises). A *target* is a figure that was set
+commit `0ca65fc`, *the second release* `27bbcc9`, *the third* `263f522`, *the fourth* `12dbf6b1` and *the fifth* `985428ab`. A commit that an entry names and the history lacks was one of the steps that `cff58809` combines. P1 to P8 are the [promises](../docs/threat-model.md#promises). A *target* is a figure that was set
 before the work. A path under `test/cases` names a script that commit `12dbf6b1` has. [open-leads](open-leads.md) lists what is suspected and unresolved.
 
 ## Consensus and liveness
@@ -122,15 +122,15 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [export-integrity](export-integrity.md): Exports that are complete, or say that they are not
 - [pin-age](pin-age.md): An age limit on every client's `council.json`, and audits without a confirmation
 - [suspended-hosts](suspended-hosts.md): Expiring approvals in time that the members did not measure
+- [time-step](time-step.md): The council ages approvals by a step of the wall clocks
 - [time-discontinuity](time-discontinuity.md): Ending approvals after an outage that nobody measured
 - [source-age](source-age.md): The age of a halted log and of a mirror, and a client's wrong clock
-- [search-of-forged-fields](search-of-forged-fields.md): Why the search missed the attacks on manifests, and what it does now
-- [time-step](time-step.md): The council ages approvals by a step of the wall clocks
 
 ## Testing and layout
 
 - [simulator](simulator.md): The deterministic simulator, and a model's review of consensus
 - [adversary-search](adversary-search.md): Searching for attacks on liveness
+- [search-of-forged-fields](search-of-forged-fields.md): Why the search missed the attacks on manifests, and what it does now
 - [disabled-rules](disabled-rules.md): Testing that each rule is needed
 - [lab](lab.md): Byzantine members and faults on real processes
 - [one-rig](one-rig.md): One catalog of scenarios for one machine and for many, without a coordinator

@@ -103,3 +103,19 @@ The gateways' latency follows what the host withheld, so these runs cannot show 
 | Members' CPU seconds | 401, 401, 381 | 388, 376, 366 |
 
 Both commits got faster from run to run, and the release always ran first, so these runs show no cost and no gain.
+
+## After the fixes of rules version 6
+
+`985428ab` and `3a4021aa` ran `bulwark-lab scenario run --redeem 0.9 steady ten-members-lie` alternately on a 32-core AMD EPYC virtual machine that ran nothing else, with 31 members.
+No run had a violation, a failed call or a view change. The later commit also has the changes of `cff58809`, so the gains are not those of the fixes alone.
+
+| Milliseconds, at the worst site | `985428ab` | `3a4021aa` |
+|---|---|---|
+| `steady`: p99 of the requests from 3 s on | 150, 181, 131 | 104, 103, 92 |
+| `steady`: p99 of the redemptions | 113, 102, 98 | 97, 98, 89 |
+| `steady`: cores of all members | 20.4, 20.2, 20.4 | 20.2, 20.2, 20.3 |
+| `ten-members-lie`: p50 during the attack | 220, 219, 201 | 323, 215, 204 |
+| `ten-members-lie`: p99 during the attack | 2,597, 3,854, 2,361 | 887, 687, 672 |
+| `ten-members-lie`: longest wait | 3,263, 4,254, 2,509 | 1,010, 822, 769 |
+
+The fixes have no cost that these runs can show. Both commits miss that scenario's target of at most twice the earlier p99, and the later one missed the 1,000 ms once.

@@ -3,6 +3,15 @@
 Models that tested the programs noted these leads, and nobody has resolved them. None is a confirmed bug unless it says so. Remove a lead when you fix it or rule it out.
 The list was compared with the code of rules version 5 by reading, unless an item says that it was repeated.
 
+## Could lose data or mislead
+
+- A mirror that starts after the genesis forgets a damaged base snapshot, so a full replay starts one snapshot later. `audit mirror --source` of an archive copy that only a `.certificate` proves probably fails.
+- A member's start of the log may pass held segments before a gap.
+- `GetHistory` refuses a decision whose pending entry is deleted, with the rest of its call. A report's backlog is bounded in rows, not in bytes.
+- An import takes `expires_at:string`, or a date such as `Jan 2027`, as an attribute that ends no access. The diff of an administrator's suspension lacks the mark `SUSPENDS admin`.
+- New members have logged no time step, and so lower the council's until they do.
+- By estimate, a client cannot follow over 2,000 membership changes at once, or read 64 pending requests with 680 uncounted reviews each.
+
 ## Could deny what should be allowed
 
 - If exactly f honest members report a [time lag](suspended-hosts.md#time-windows), a faulty one can start and end it every 5 s. A device whose own clock has stepped too might then refuse new approvals.
@@ -13,7 +22,10 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could cause delays
 
-- `test/overload` passes, but its longest wait in the broad overload was 10.6 s in one run, against 5.1 s before the shares. That is not traced.
+- A search of 7 minutes found four strategies that exceed a bound by 2 to 41%, all with light clients whose calls a member withholds. They fail without the fixes of the manifests too.
+- Retries after a refusal for overload may alternate between only the two best members, so two Byzantine ones could starve a call.
+- A principal's urgent requests may starve its own large fleet. A Byzantine origin may stretch the timer for a lost batch to the commit timeout. False votes may be charged to an honest relay's limiter of evidence.
+- A correct leader was replaced once as a period of slow fsyncs ended, and not in four repetitions.
 - A Byzantine origin ignores the shares, so only the builder's 176 to 288 units a block limit its floods.
 - Ten members that send only valid messages can each draw 10 MB/s of cuts, batches and blocks from every member, and send it 32 MB/s. No scenario does that for long.
 - After a site's return, a quarter of the requests [still went to another site](large-run.md#500-machines) two minutes later, and the median stayed at twice its earlier value. The client's ranking has changed since, and the run was not repeated.
@@ -23,7 +35,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A Byzantine origin can replay a principal's own fleet with a non-canonical name, or its proposal that is too costly, until that expires. The builder refuses those only in the principal's turn, and beside ten floods may never reach its later requests. This is from reading.
 - The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A command makes it twice, and each member that admits the proposal once more, so the first submission would time out.
 - The cost of a change does not count the grants and keys that a changed principal already has.
-- A member that was down during a deletion and returns under a legal hold keeps its earlier start. It reports the segments that it had evicted, and the others have deleted, as damaged until the hold ends.
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
 - `bulwark-lab history --redeem` writes at most 57,000 entries a second on 32 cores, so no backfill or set of shards has been measured on a log of over 9 million entries, and a backfill at only one size.
 - `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
@@ -61,5 +72,5 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Tests
 
-- At a load average of over 150 on 32 cores, with the race detector, two Chromium tests of the console failed once, one of them after its reads had timed out. The page showed a link to an unreadable review, and lost a list's scroll position.
+- At a load average of over 150 on 32 cores, with the race detector, a Chromium test of the console lost a list's scroll position once.
 - At a load average of 320, the councils of `TestCrashPoints` did not start within its timeout.

@@ -7,7 +7,7 @@ import (
 
 // ExpectFailure marks the test of an open bug. err is the result of checking
 // the right behaviour, and the test passes only if its message contains reason.
-// docs/known-issues.md must name the test.
+// The known issues of README.md must name the test.
 func ExpectFailure(t testing.TB, reason string, err error) {
 	t.Helper()
 	switch {
