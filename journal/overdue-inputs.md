@@ -13,7 +13,7 @@ The first design was PBFT's. An origin sends its oldest input to every member af
 
 | First design | What is wrong | Now |
 |---|---|---|
-| A timer on the commit, of a few T | Eight cuts are ahead of the input, and load decides how long they take. In `test/overload` the p99 from a cut to its commit is 2.8 to 4.0 s. With slow votes T even stays at 250 ms, and such a timer replaces a correct leader in `TestSlowVotesMissNoDeadline`. | The timer first waits for a fixed number of blocks, and for a limited time on each. |
+| A timer on the commit, of a few T | Eight cuts are ahead of the input, and load decides how long they take. In `test/overload` the p99 from a cut to its commit is 2.8 to 4.0 s. With slow votes T even stays at 250 ms, and such a timer replaced a correct leader in `TestSlowVotesMissNoDeadline`, while Byzantine members still got ten costly turns a second. | The timer first waits for a fixed number of blocks, and for a limited time on each. |
 | One input for each origin bounds the leader's work | A Byzantine origin can offer each member another input, so ten cause 210 timers. | Each *member* times one input at a time, so the leader owes at most n. Members need not time the same one: under a censor, each ends up at some input that is never committed. |
 | A member complains when its timer ends | With the echo at f + 1, ten liars and one honest member with a lost forward, a slow machine or a bad link replace the leader. `TestMissedDeadlinesOfAMinorityReplaceNoLeader` shows it. | A heartbeat reports a missed deadline, and only a quorum of reports causes a complaint. After 40T a member complains by itself. |
 | The input goes ahead of any backlog | 31 inputs of up to 512 units do not fit in a block. One in each block would let a leader, or ten members, add 512 units to every block. | One input in each cut. One of over 16 units goes only at every eighth height, in place of that height's draw. |
@@ -22,7 +22,7 @@ The first design was PBFT's. An origin sends its oldest input to every member af
 | A new view ends the timer | A seal starts a view under the same leader, and ten members can cause 50 in a row. | Only a view change restarts it. |
 | Subtract pauses, but not the time spent on the leader's messages | A member cannot tell the two apart: a process that lacks a CPU stalls in the middle of a block. A thread's CPU clock would not be deterministic. | A gap counts for at most one T, whatever its cause. A leader's stalls then slow the timer, but cannot stop it. |
 
-All of these came from reasoning, before the first line of code. The tests were written afterwards, and those for the first, third and seventh row fail with that part of the rule disabled.
+All of these came from reasoning, before the first line of code. The tests were written afterwards, and for the first, third and seventh row one fails with that part of the rule disabled.
 
 Other options that were considered, and not built:
 
@@ -39,7 +39,7 @@ Other options that were considered, and not built:
 - A model that reviewed the rule pointed out that ten abstaining members make the quorum of reports need every honest one. A leader that kept one behind, or in a bulk catch-up, which dropped the timer, would have stayed for minutes or for good.
   The timer now outlasts a catch-up, and the quorum is needed only for the first 40T (`TestLeaderThatKeepsOneMemberFromReportingIsReplaced`). A member that cannot reach the leader for that long can then be used against it, as it can after T with a manifest's QC.
 - The same review found that one member's ten costly forwards a second made an idle leader cut 80 times a second. A costly one now costs its sender five times as much.
-- The simulator's censors did not know the new messages, and so ordered overdue inputs. A test of ten censoring leaders then passed even with a planted backoff, which the run of disabled rules showed. They now drop them.
+- The simulator's censors did not know the new messages, and so ordered overdue inputs. They now drop them. The rule also replaces ten censoring leaders within 10 s under a planted backoff, so that disabled rule now disables the offers too.
 
 The second and the third had one cause: a difference between what a member demands and what a correct leader's block does. Any new condition on a block's inputs must also be in `Machine.CheckOverdue`.
 

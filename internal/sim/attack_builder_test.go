@@ -176,10 +176,9 @@ func TestForgedBatchesDoNotBlockTheConsensusGoroutine(t *testing.T) {
 		r.adversary.sendInputs(origin, routeBatch, forgeCopies(inputs), r.nodes...)
 	}
 	var longestTurn time.Duration
-	r.runUntil(time.Second, func() bool {
-		longestTurn = max(longestTurn, r.nodes[1].process.cpu.busyUntil-r.now)
-		return false
-	})
+	// A sample sees only what remains of a turn, so the samples are far closer together than the limit.
+	r.repeatEvery(100*time.Microsecond, func() { longestTurn = max(longestTurn, r.nodes[1].process.cpu.busyUntil-r.now) })
+	r.runFor(time.Second)
 	if limit := 512 * signatureCost; longestTurn > limit || r.result.Coverage[CounterPenalty] == 0 {
 		t.Errorf("the longest turn took %s beside %d penalties, expected at most %s and some", longestTurn, r.result.Coverage[CounterPenalty], limit)
 	}
