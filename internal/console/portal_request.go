@@ -37,7 +37,7 @@ type draftView struct {
 // actionForm is the form for a new request.
 type actionForm struct {
 	// ID is zero unless the form repeats a request whose outcome is unknown.
-	ID     certificate.RequestID `json:"id,omitzero"`
+	ID     certificate.RequestID `json:"retry_id,omitzero"`
 	Action string                `json:"action"`
 	// Resources has one name a line, as a file of --resources-file does.
 	Resources string `json:"resources"`
@@ -104,7 +104,7 @@ func (s *portalSession) draftAction(httpRequest *http.Request) (any, error) {
 func (s *portalSession) draftResponse(httpRequest *http.Request) (any, error) {
 	ctx := httpRequest.Context()
 	form, err := decodeBody[struct {
-		ID            certificate.RequestID `json:"id"`
+		ID            certificate.RequestID `json:"retry_id"`
 		Index         string                `json:"index"`
 		Response      string                `json:"response"`
 		Justification string                `json:"justification"`

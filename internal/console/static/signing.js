@@ -78,7 +78,7 @@ async function signAndSubmit(kind, form) {
   let sentID = earlier?.id;
   try {
     /** @type {DraftView} */
-    const draft = await postJSON(`api/drafts/${kind}`, { ...content, id: sentID });
+    const draft = await postJSON(`api/drafts/${kind}`, { ...content, retry_id: sentID });
     setText(statusID, "Confirm with your passkey.", "muted");
     const assertion = await signChallenge(draft.challenge, identity.credential_id);
     addUnanswered(identity.principal, { id: draft.id, kind, content });
