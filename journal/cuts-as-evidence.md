@@ -16,7 +16,7 @@ A fix exists, and is not in the product. `experiments/cuts-as-evidence.patch` ha
 - A cut needs no fsync, because a process leads only a view that no earlier process can have entered. The present rule lets it lead once its fence is committed, although the earlier process may have cut up to 8 heights more.
 - The rollback check ignores such a statement. Otherwise any peer could make a former leader an observer by showing it one of its cuts.
 
-With it, `TestLeaderWithTwoCutsForOneHeightIsConvicted` finds the conviction, and the tests of `ordering` and `consensus`, and the simulator's tests of cuts, fences, restarts and rollbacks pass.
+On the code with the fixes of evidence under floods, `TestLeaderWithTwoCutsForOneHeightIsConvicted` finds the conviction, and the tests of `ordering` and `consensus`, and the simulator's tests of cuts, fences, restarts and rollbacks pass. The stored patch is for an earlier commit, where only the tests of `ordering` were run.
 
 It was held back because a mistake in the second point convicts an honest leader, which is worse than the bug, and no adversary search has run on it. The lab, the descriptions of evidence and the manual also need changes.
 Without it, that test is an expected failure.
