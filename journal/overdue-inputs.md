@@ -78,6 +78,7 @@ The longest wait for one block was 1.0 s, against 10 s.
 ## The cost
 
 An input that is committed within a second causes no message and no job. A heartbeat has one more byte, and a cut three. A member looks at its oldest input ten times a second.
+In three alternating runs of 7 members at 1,000 requests a second on a shared machine, the median was 37 to 44 ms without the rule and 36 to 37 ms with it, on 1.6 and 1.3 to 1.6 cores.
 The selection of a block's inputs is no part of the log's rules, so the rule needs no rules version, and every block with an overdue input is valid by the rules in force.
 
 ## What it does not do
