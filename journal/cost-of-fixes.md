@@ -118,4 +118,17 @@ No run had a violation, a failed call or a view change. The later commit also ha
 | `ten-members-lie`: p99 during the attack | 2,597, 3,854, 2,361 | 887, 687, 672 |
 | `ten-members-lie`: longest wait | 3,263, 4,254, 2,509 | 1,010, 822, 769 |
 
-The fixes have no cost that these runs can show. Both commits miss that scenario's target of at most twice the earlier p99, and the later one missed the 1,000 ms once.
+Both commits miss that scenario's target of at most twice the earlier p99, and the later one missed the 1,000 ms once.
+
+A second sitting compared `985428ab` with `90f87196`, which has the last fix, and added `scenario run overload overload-light`. No run had a violation or a view change, and the first two scenarios had no failed call.
+
+| | `985428ab` | `90f87196` |
+|---|---|---|
+| `steady`: p99 in ms at the worst site, from 3 s on | 175, 144, 132 | 100, 107, 99 |
+| `ten-members-lie`: p50 in ms during the attack | 214, 219, 211 | 243, 244, 213 |
+| `ten-members-lie`: longest wait in ms | 2,657, 1,545, 4,001 | 910, 843, 895 |
+| `overload`: certificates a second | 13,976, 12,810, 13,984 | 13,922, 14,572, 14,474 |
+| `overload-light`: certificates a second | 3,606, 5,200, 6,015 | 5,585, 6,768, 6,974 |
+| `overload-light`: calls that failed in the next 3 s, of 5,984 | 2,101, 1,680, 1,453 | 1,789, 1,245, 2,370 |
+
+The median beside ten liars may have risen by a tenth: it was higher in five of the six pairs.
