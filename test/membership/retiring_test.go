@@ -129,6 +129,8 @@ func TestDisplacedMachineServesItsLastIntactCopy(t *testing.T) {
 	damageFiles(t, activePaths[:displacedID])
 	displaced, _ := c.Pinned.Membership().Find(displacedID)
 	descriptorPath := c.startJoinerAt(displacedID, displaced.Site, int(netip.MustParseAddrPort(displaced.PeerAddress).Port()))
+	// The new machine waits for the repair, since it could otherwise get an intact copy from the others' memory and serve that.
+	c.joiners.Stop(displacedID)
 	c.approveProposal(c.proposeChange("put-members", descriptorPath, "--force"), "--force")
 	c.WaitUntil("the members that stay have found their damage", func() bool {
 		return !slices.ContainsFunc(c.fetchStatus().Members[:displacedID], func(member memberReport) bool { return member.DamagedSegmentCount == 0 })
@@ -138,6 +140,10 @@ func TestDisplacedMachineServesItsLastIntactCopy(t *testing.T) {
 	config := memberdir.Config{ID: displacedID, PeerListen: anyPort, APIListen: anyPort, MetricsListen: anyPort}
 	require.NoError(t, os.WriteFile(filepath.Join(provision.GetMemberPath(c.Directory, displacedID), memberdir.ConfigFile), config.Encode(), 0o600))
 	require.NoError(t, c.StartMembers(displacedID))
+	c.WaitUntil("the members that stay have repaired their logs", func() bool {
+		return !slices.ContainsFunc(c.fetchStatus().Members[:displacedID], func(member memberReport) bool { return member.DamagedSegmentCount > 0 })
+	})
+	require.NoError(t, c.joiners.StartMembers(displacedID))
 	c.WaitUntil("the replacement is verified and every log is whole", func() bool {
 		report := c.fetchStatus()
 		return report.Verification.VerifiedSequence == 1 && !slices.ContainsFunc(report.Members, func(member memberReport) bool { return member.DamagedSegmentCount > 0 })
