@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -168,4 +169,19 @@ func TestMembershipChangesOutlastDataDirectory(t *testing.T) {
 	if actual := require.Value(os.ReadFile(path)); !bytes.Equal(actual, expected) {
 		t.Errorf("council.json is %s, expected %s", actual, expected)
 	}
+}
+
+func TestWipedMemberStoresBothCopiesOfTheMembershipChanges(t *testing.T) {
+	c := startCouncil(t, newTemplate(t), 0)
+	c.rotateKeys(allIDs...)
+	victim := c.nodes[victimID]
+	require.WaitUntil(t, counciltest.Timeout, "council.json has the committed change", func() bool {
+		return require.Value(certificate.LoadCouncil(filepath.Join(victim.directory.Path, memberdir.CouncilFile))).Membership().Sequence() == 1
+	})
+	c.stopMembers(victimID)
+	c.replaceDisk(victimID, 0)
+	c.startMembers(victimID)
+	c.checkRecovery(1, allIDs...)
+	_, err := disk.ReadFile(victim.disk, filepath.Join(victim.directory.DataPath, ledger.CouncilName))
+	require.ExpectFailure(t, "does not exist", err)
 }
