@@ -86,7 +86,7 @@ func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup
 			t.counters.failedHandshakeCount.Add(1)
 		default:
 			_ = limiter.WaitN(ctx, handshakeCost-1) // If ctx ends, so does the handshake.
-			accepted := &socket{Conn: nonblock.Wrap(conn)}
+			accepted := newSocket(conn)
 			t.handshakes.add(accepted)
 			group.Go(func() { t.serveInbound(ctx, accepted) })
 		}

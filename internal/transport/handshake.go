@@ -13,7 +13,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
-	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -159,7 +158,7 @@ func (t *Transport) dialMember(ctx context.Context, getMember func() certificate
 	if options.isUnpinned {
 		config.VerifyConnection = nil
 	}
-	s := &session{socket: &socket{Conn: nonblock.Wrap(conn)}, remoteKey: member.TransportKey, localKey: localKey}
+	s := &session{socket: newSocket(conn), remoteKey: member.TransportKey, localKey: localKey}
 	s.tls = tls.Client(s.socket, config)
 	if err := t.runHandshake(ctx, s); err != nil {
 		_ = conn.Close()
@@ -231,7 +230,7 @@ func (s *session) startConnection(ctx context.Context) error {
 		c.abort(err)
 		return err
 	}
-	c.socket.isBuffered = true
+	c.socket.StartBuffering(maxOutputSize)
 	c.peer.activateConnection(c)
 	return nil
 }

@@ -1,8 +1,7 @@
 package transport
 
 import (
-	"errors"
-	"sync"
+	"net"
 	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
@@ -12,21 +11,15 @@ import (
 // crypto/tls writes by itself, which are its answers to key updates.
 const maxOutputSize = 2 * writeChunkSize
 
-var errOutputOverflow = errors.New("output buffer is full: the peer requests key updates and does not read")
-
-// A socket is the connection under TLS, and records whether bytes arrive. Under a frame connection it
-// buffers what crypto/tls writes. So one system call takes many records, and no
-// lock of crypto/tls is held while a write waits for the peer.
+// A socket is the connection under TLS, and records whether bytes arrive. Under a frame connection it buffers what crypto/tls writes.
 type socket struct {
-	nonblock.Conn
+	nonblock.BufferedConn
 	// hasReceived is set by every read of at least one byte.
 	hasReceived atomic.Bool
-	// isBuffered is set after the hello, before the connection is shared.
-	isBuffered bool
+}
 
-	// outputMutex is needed because crypto/tls also writes while it reads. No system call holds it.
-	outputMutex sync.Mutex
-	output      []byte
+func newSocket(conn net.Conn) *socket {
+	return &socket{BufferedConn: nonblock.BufferedConn{Conn: nonblock.Wrap(conn)}}
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -35,39 +28,4 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.hasReceived.Store(true)
 	}
 	return count, err
-}
-
-func (s *socket) Write(data []byte) (int, error) {
-	if !s.isBuffered {
-		return s.Conn.Write(data)
-	}
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	if len(s.output)+len(data) > maxOutputSize {
-		return 0, errOutputOverflow
-	}
-	s.output = append(s.output, data...)
-	return len(data), nil
-}
-
-func (s *socket) getOutput() []byte {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	return s.output
-}
-
-// flush writes the buffered output, or if not mayWait the part that the kernel takes
-// at once, and reports whether that was all. Calls must not be concurrent.
-func (s *socket) flush(mayWait bool) (isComplete bool, err error) {
-	output := s.getOutput()
-	var count int
-	if mayWait {
-		count, err = s.Conn.Write(output)
-	} else {
-		count, err = s.TryWrite(output)
-	}
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	s.output = s.output[:copy(s.output, s.output[count:])]
-	return count == len(output), err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -125,11 +126,12 @@ func TestDeferredFrameJoinsTheNextWrite(t *testing.T) {
 }
 
 func TestBufferedOutputIsBounded(t *testing.T) {
-	s := &socket{isBuffered: true}
+	s := new(socket)
+	s.StartBuffering(maxOutputSize)
 	_, err := s.Write(make([]byte, maxOutputSize))
 	require.NoError(t, err)
-	if _, err := s.Write([]byte{0}); !errors.Is(err, errOutputOverflow) {
-		t.Errorf("a write beyond maxOutputSize returned %v, expected %v", err, errOutputOverflow)
+	if _, err := s.Write([]byte{0}); !errors.Is(err, nonblock.ErrOutputOverflow) {
+		t.Errorf("a write beyond maxOutputSize returned %v, expected %v", err, nonblock.ErrOutputOverflow)
 	}
 }
 

@@ -20,7 +20,7 @@ func (c *connection) tryWriteFrame(frame []byte) bool {
 		return false
 	}
 	defer c.writeMutex.Unlock()
-	if !c.queue.isEmpty() || len(c.socket.getOutput()) > 0 {
+	if !c.queue.isEmpty() || c.socket.HasOutput() {
 		return false
 	}
 	plaintext := plaintextPool.Get().(*[]byte)
@@ -100,7 +100,7 @@ func (c *connection) writePlaintext(plaintext *[]byte, mayWait bool) error {
 		}
 		*plaintext = (*plaintext)[:0]
 	}
-	isComplete, err := c.socket.flush(mayWait)
+	isComplete, err := c.socket.Flush(mayWait)
 	if !isComplete {
 		c.queue.ready.Notify()
 	}

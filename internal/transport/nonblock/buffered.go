@@ -1,0 +1,63 @@
+package nonblock
+
+import (
+	"errors"
+	"sync"
+)
+
+// ErrOutputOverflow means that a BufferedConn holds its maximum of unwritten bytes.
+var ErrOutputOverflow = errors.New("output buffer is full: the peer requests key updates and does not read")
+
+// BufferedConn is the connection under TLS. After StartBuffering it holds what crypto/tls writes until Flush.
+// So one system call takes many records, and no lock of crypto/tls is held while a write waits for the peer.
+type BufferedConn struct {
+	Conn
+	// maxOutputSize is 0 until StartBuffering.
+	maxOutputSize int
+
+	// outputMutex is needed because crypto/tls also writes while it reads. No system call holds it.
+	outputMutex sync.Mutex
+	output      []byte
+}
+
+// StartBuffering must precede any concurrent write. maxOutputSize must hold the
+// largest write with its TLS overhead, and the answers of crypto/tls to key updates.
+func (c *BufferedConn) StartBuffering(maxOutputSize int) { c.maxOutputSize = maxOutputSize }
+
+func (c *BufferedConn) Write(data []byte) (int, error) {
+	if c.maxOutputSize == 0 {
+		return c.Conn.Write(data)
+	}
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	if len(c.output)+len(data) > c.maxOutputSize {
+		return 0, ErrOutputOverflow
+	}
+	c.output = append(c.output, data...)
+	return len(data), nil
+}
+
+// HasOutput reports whether any bytes wait for Flush.
+func (c *BufferedConn) HasOutput() bool { return len(c.getOutput()) > 0 }
+
+func (c *BufferedConn) getOutput() []byte {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	return c.output
+}
+
+// Flush writes the buffered output, or if not mayWait the part that the kernel takes
+// at once, and reports whether that was all. Calls must not be concurrent.
+func (c *BufferedConn) Flush(mayWait bool) (isComplete bool, err error) {
+	output := c.getOutput()
+	var count int
+	if mayWait {
+		count, err = c.Conn.Write(output)
+	} else {
+		count, err = c.TryWrite(output)
+	}
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	c.output = c.output[:copy(c.output, c.output[count:])]
+	return count == len(output), err
+}
