@@ -10,10 +10,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
-// loadCouncil installs the longer of trusted and the stored council.
+// loadCouncil installs the longer of trusted and the stored council. If the
+// data directory lacks a membership change of trusted, the first Sync stores it.
 func (l *Ledger) loadCouncil(trusted *certificate.Council) error {
 	l.council.Store(trusted)
-	l.storedCouncil = trusted
+	if trusted.Membership().Sequence() == 0 {
+		l.storedCouncil = trusted
+	}
 	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, CouncilName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -34,6 +37,8 @@ func (l *Ledger) loadCouncil(trusted *certificate.Council) error {
 		}
 		l.council.Store(stored)
 		l.storedCouncil = stored
+	case stored.Membership().Hash() == trusted.Membership().Hash():
+		l.storedCouncil = trusted
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ type Ledger struct {
 	councilChanged wait.Signal
 
 	syncMutex sync.Mutex
-	// storedCouncil is the value of council that the next Open would load.
+	// storedCouncil is the value of council that the data directory has, or nil if that lacks a change of the trust root.
 	storedCouncil *certificate.Council
 
 	snapshotMutex sync.Mutex

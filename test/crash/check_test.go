@@ -2,23 +2,17 @@ package crash
 
 import (
 	"bytes"
-	"path/filepath"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // openLedger opens a copy of a stopped member's disk.
 func (c *council) openLedger(id certificate.MemberID) *ledger.Ledger {
-	return c.openLedgerWithTrustRoot(id, c.council)
-}
-
-func (c *council) openLedgerWithTrustRoot(id certificate.MemberID, trustRoot *certificate.Council) *ledger.Ledger {
 	n := c.nodes[id]
-	local, err := ledger.Open(n.disk.Clone(0), n.directory.DataPath, trustRoot, n.directory.GenesisEntries, ledgerOptions)
+	local, err := ledger.Open(n.disk.Clone(0), n.directory.DataPath, c.council, n.directory.GenesisEntries, ledgerOptions)
 	require.NoError(c.t, err)
 	return local
 }
@@ -56,11 +50,7 @@ func (c *council) checkRecovery(expectedSequence uint64, ids ...certificate.Memb
 	require.NoError(c.t, c.waitUntilVoting(ids...))
 	c.stopMembers(ids...)
 	for _, id := range ids {
-		trustRoot := c.council
-		if c.nodes[id].isWiped { // the changes from before the loss are only in the file with which it starts
-			trustRoot = require.Value(certificate.LoadCouncil(filepath.Join(c.nodes[id].directory.Path, memberdir.CouncilFile)))
-		}
-		local := c.openLedgerWithTrustRoot(id, trustRoot)
+		local := c.openLedger(id)
 		if sequence := local.Machine.Membership().Sequence(); !local.HasState() || sequence != expectedSequence {
 			c.t.Errorf("member %d has membership %d and HasState %t, expected %d and true", id, sequence, local.HasState(), expectedSequence)
 		}

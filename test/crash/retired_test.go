@@ -182,6 +182,6 @@ func TestWipedMemberStoresBothCopiesOfTheMembershipChanges(t *testing.T) {
 	c.replaceDisk(victimID, 0)
 	c.startMembers(victimID)
 	c.checkRecovery(1, allIDs...)
-	_, err := disk.ReadFile(victim.disk, filepath.Join(victim.directory.DataPath, ledger.CouncilName))
-	require.ExpectFailure(t, "does not exist", err)
+	stored := require.Value(ledger.ReadCouncil(victim.disk, victim.directory.DataPath, c.council))
+	require.Equal(t, "the membership sequence in the data directory", stored.Membership().Sequence(), 1)
 }
