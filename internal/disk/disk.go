@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 )
@@ -63,25 +64,59 @@ func ReadFile(fileSystem FS, path string) (data []byte, err error) {
 // WriteFileAtomically durably replaces the file at path. After a crash the
 // file has either its old contents or data. One writer at a time may use path.
 func WriteFileAtomically(fileSystem FS, path string, data []byte) error {
-	return replaceFile(fileSystem, path+".tmp", path, data, len(data))
+	return StreamFileInParts(fileSystem, path, WriteBytes(data), math.MaxInt)
 }
 
 // WriteFileInParts is WriteFileAtomically with an fsync after every partSize bytes, so that none delays another file's for long.
 func WriteFileInParts(fileSystem FS, path string, data []byte, partSize int) error {
-	return replaceFile(fileSystem, path+".tmp", path, data, partSize)
+	return StreamFileInParts(fileSystem, path, WriteBytes(data), partSize)
 }
 
-func replaceFile(fileSystem FS, temporaryPath, path string, data []byte, partSize int) error {
+// StreamFileInParts is WriteFileInParts for the bytes that write produces.
+func StreamFileInParts(fileSystem FS, path string, write func(io.Writer) error, partSize int) error {
+	return replaceFile(fileSystem, path+".tmp", path, write, partSize)
+}
+
+// WriteBytes returns a function that writes data.
+func WriteBytes(data []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	}
+}
+
+// partWriter appends to file, and syncs each full part before it starts the next.
+type partWriter struct {
+	file         File
+	partSize     int
+	offset       int64
+	unsyncedSize int
+}
+
+func (w *partWriter) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		if w.unsyncedSize == w.partSize {
+			err = w.file.Sync()
+			w.unsyncedSize = 0
+			continue
+		}
+		var count int
+		rest := data[writtenCount:]
+		count, err = w.file.WriteAt(rest[:min(len(rest), w.partSize-w.unsyncedSize)], w.offset)
+		writtenCount += count
+		w.unsyncedSize += count
+		w.offset += int64(count)
+	}
+	return writtenCount, err
+}
+
+func replaceFile(fileSystem FS, temporaryPath, path string, write func(io.Writer) error, partSize int) error {
 	file, err := fileSystem.OpenFile(temporaryPath, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	for offset, isDone := 0, false; !isDone && err == nil; offset += partSize {
-		isDone = offset+partSize >= len(data)
-		_, err = file.WriteAt(data[offset:min(offset+partSize, len(data))], int64(offset))
-		if err == nil {
-			err = file.Sync()
-		}
+	if err = write(&partWriter{file: file, partSize: partSize}); err == nil {
+		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", temporaryPath, err)

@@ -62,7 +62,7 @@ func replaceUserFile(path string, data []byte, ignoresUmask bool) error {
 		fileSystem.previous = info
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
-	err := replaceFile(fileSystem, temporaryPath, path, data, len(data))
+	err := replaceFile(fileSystem, temporaryPath, path, WriteBytes(data), len(data))
 	if err == nil {
 		return nil
 	}

@@ -3,8 +3,10 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -40,20 +42,27 @@ func (l *Ledger) keepLatestSnapshot(machine *state.Machine) error {
 	if !l.Store.NeedsSnapshot(kept) {
 		return nil
 	}
-	return l.PutKeptSnapshot(&SnapshotFile{DigestIndex: digestIndex, Data: snapshot.Encode()})
+	return l.putKeptSnapshot(kept, snapshot.GetHeader(), snapshot.EncodeTo)
 }
 
 // PutKeptSnapshot keeps a snapshot that is verified against its digest entry, unless the log lacks the entries that it needs for good.
 func (l *Ledger) PutKeptSnapshot(snapshot *SnapshotFile) error {
 	header, err := state.ParseSnapshotHeader(snapshot.Data)
-	if err != nil || header.FirstNeededIndex < l.Store.GetMinIndex() {
+	if err != nil {
 		return err
+	}
+	kept := logstore.KeptSnapshot{DigestIndex: snapshot.DigestIndex, Time: header.Time, Digest: state.HashSnapshot(snapshot.Data)}
+	return l.putKeptSnapshot(kept, header, disk.WriteBytes(snapshot.Data))
+}
+
+func (l *Ledger) putKeptSnapshot(kept logstore.KeptSnapshot, header state.SnapshotHeader, write func(io.Writer) error) error {
+	if header.FirstNeededIndex < l.Store.GetMinIndex() {
+		return nil
 	}
 	if _, err := l.Sync(); err != nil { // the digest entry must be durable first
 		return err
 	}
-	kept := logstore.KeptSnapshot{DigestIndex: snapshot.DigestIndex, Time: header.Time, Digest: state.HashSnapshot(snapshot.Data)}
-	return l.Store.PutSnapshot(kept, snapshot.Data)
+	return l.Store.PutSnapshot(kept, write)
 }
 
 // NeedsKeptSnapshot reports whether a peer's snapshot fills an interval, or is a later base than this ledger has.
@@ -159,5 +168,5 @@ func (l *Ledger) readKeptSnapshot(kept logstore.KeptSnapshot) (*SnapshotFile, er
 		return nil, err
 	}
 	snapshot := &SnapshotFile{DigestIndex: kept.DigestIndex, Data: data}
-	return snapshot, l.verifySnapshot(snapshot)
+	return snapshot, l.verifySnapshot(kept.DigestIndex, kept.Digest)
 }

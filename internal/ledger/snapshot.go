@@ -2,16 +2,18 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -29,8 +31,8 @@ type SnapshotFile struct {
 	Data        []byte
 }
 
-func (s *SnapshotFile) encode() []byte {
-	return slices.Concat([]byte(snapshotPrefix), binary.BigEndian.AppendUint64(nil, s.DigestIndex), s.Data)
+func encodeSnapshotPrefix(digestIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(snapshotPrefix), digestIndex)
 }
 
 func parseSnapshotFile(data []byte) (*SnapshotFile, error) {
@@ -43,9 +45,13 @@ func parseSnapshotFile(data []byte) (*SnapshotFile, error) {
 
 // Verify checks s against its digest entry, and returns the log size at which it was taken.
 func (s *SnapshotFile) Verify(digestEntry []byte) (logSize uint64, err error) {
+	return verifyDigestEntry(digestEntry, s.DigestIndex, state.HashSnapshot(s.Data))
+}
+
+func verifyDigestEntry(digestEntry []byte, digestIndex uint64, digest certificate.Hash) (logSize uint64, err error) {
 	entry, err := certificate.ParseEntry(digestEntry)
-	if err != nil || entry.Kind != certificate.EntrySnapshot || entry.Snapshot.Digest != state.HashSnapshot(s.Data) {
-		return 0, fmt.Errorf("%w: entry %d does not hold its digest", errNoSnapshot, s.DigestIndex)
+	if err != nil || entry.Kind != certificate.EntrySnapshot || entry.Snapshot.Digest != digest {
+		return 0, fmt.Errorf("%w: entry %d does not hold its digest", errNoSnapshot, digestIndex)
 	}
 	return entry.Snapshot.LogSize, nil
 }
@@ -53,31 +59,52 @@ func (s *SnapshotFile) Verify(digestEntry []byte) (logSize uint64, err error) {
 // ReadSnapshot returns the stored snapshot, verified against the log.
 func (l *Ledger) ReadSnapshot() (*SnapshotFile, error) {
 	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, SnapshotName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errNoSnapshot
-	} else if disk.IsUnreadable(err) {
-		return nil, fmt.Errorf("%w: %w", errNoSnapshot, err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, convertSnapshotReadError(err)
 	}
 	snapshot, err := parseSnapshotFile(data)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.verifySnapshot(snapshot); err != nil {
+	if err := l.verifySnapshot(snapshot.DigestIndex, state.HashSnapshot(snapshot.Data)); err != nil {
 		return nil, err
 	}
 	return snapshot, nil
 }
 
-func (l *Ledger) verifySnapshot(snapshot *SnapshotFile) error {
-	entries, err := l.Store.ReadEntries(snapshot.DigestIndex, snapshot.DigestIndex+1)
+// OpenSnapshot is ReadSnapshot without the state in memory.
+func (l *Ledger) OpenSnapshot(ctx context.Context) (snapshot *logstore.SnapshotReader, digestIndex uint64, err error) {
+	snapshot, err = logstore.OpenSnapshotReader(ctx, l.fileSystem, filepath.Join(l.directory, SnapshotName), int64(len(encodeSnapshotPrefix(0))), nil)
+	if err != nil {
+		return nil, 0, convertSnapshotReadError(err)
+	}
+	prefix, err := parseSnapshotFile(snapshot.Prefix)
+	if err == nil {
+		err = l.verifySnapshot(prefix.DigestIndex, snapshot.Digest)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, snapshot.Close())
+	}
+	return snapshot, prefix.DigestIndex, nil
+}
+
+func convertSnapshotReadError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errNoSnapshot
+	} else if disk.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", errNoSnapshot, err)
+	}
+	return err
+}
+
+func (l *Ledger) verifySnapshot(digestIndex uint64, digest certificate.Hash) error {
+	entries, err := l.Store.ReadEntries(digestIndex, digestIndex+1)
 	if errors.Is(err, logstore.ErrOutOfRange) || errors.Is(err, logstore.ErrDeleted) {
-		return fmt.Errorf("%w: its digest entry %d is outside the log", errNoSnapshot, snapshot.DigestIndex)
+		return fmt.Errorf("%w: its digest entry %d is outside the log", errNoSnapshot, digestIndex)
 	} else if err != nil {
 		return err
 	}
-	_, err = snapshot.Verify(entries[0])
+	_, err = verifyDigestEntry(entries[0], digestIndex, digest)
 	return err
 }
 
@@ -94,8 +121,13 @@ func (l *Ledger) SaveSnapshot() error {
 	if _, err := l.Sync(); err != nil {
 		return err
 	}
-	file := SnapshotFile{DigestIndex: digestIndex, Data: snapshot.Encode()}
-	if err := disk.WriteFileAtomically(l.fileSystem, filepath.Join(l.directory, SnapshotName), file.encode()); err != nil {
+	write := func(output io.Writer) error {
+		if _, err := output.Write(encodeSnapshotPrefix(digestIndex)); err != nil {
+			return err
+		}
+		return snapshot.EncodeTo(output)
+	}
+	if err := disk.StreamFileInParts(l.fileSystem, filepath.Join(l.directory, SnapshotName), write, segment.MaxUnsyncedBytes); err != nil {
 		return fmt.Errorf("store the snapshot at log size %d: %w", snapshot.LogSize, err)
 	}
 	l.savedDigestIndex = digestIndex

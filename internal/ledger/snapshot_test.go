@@ -8,6 +8,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
+func (s *SnapshotFile) encode() []byte { return append(encodeSnapshotPrefix(s.DigestIndex), s.Data...) }
+
 func TestSnapshotFileMatchesFixture(t *testing.T) {
 	golden, err := os.ReadFile("testdata/snapshot")
 	require.NoError(t, err)

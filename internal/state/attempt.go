@@ -96,13 +96,14 @@ func (a *openAttempts) prune(now certificate.Timestamp, maxCount int) {
 var openAttemptSection = snapshotSection{
 	name:      "open_attempts",
 	countRows: func(d *Directory) int { return divideUp(d.openAttempts.countRows(), attemptsPerEstimate) },
-	write: func(d *Directory, builder *cryptobyte.Builder) {
-		builder.AddUint32(uint32(d.openAttempts.countRows()))
+	writeRows: func(d *Directory, stream *codec.Stream) {
+		stream.AddUint32(uint32(d.openAttempts.countRows()))
 		d.openAttempts.tree.Scan(func(row openAttempt) bool {
-			builder.AddUint64(row.redemptionIndex)
-			builder.AddUint64(row.approvalIndex)
-			builder.AddUint64(uint64(row.deadline))
-			builder.AddBytes(row.hash[:])
+			stream.AddUint64(row.redemptionIndex)
+			stream.AddUint64(row.approvalIndex)
+			stream.AddUint64(uint64(row.deadline))
+			stream.AddBytes(row.hash[:])
+			stream.EndRow()
 			return true
 		})
 	},

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // From Rules6 a full Directory.openAttempts drops nothing. A further attempt is a reserved row of its redeemer
@@ -39,10 +41,10 @@ func (e *executor) addOverflowAttempt(redeemer string, attempt openAttempt) {
 var overflowAttemptSection = snapshotSection{
 	name:      "overflow_attempts",
 	countRows: func(d *Directory) int { return d.overflowAttempts.countRows() },
-	write: func(d *Directory, builder *cryptobyte.Builder) {
-		d.overflowAttempts.write(builder, func(attempt openAttempt) {
-			builder.AddUint64(attempt.approvalIndex)
-			builder.AddBytes(attempt.hash[:])
+	writeRows: func(d *Directory, stream *codec.Stream) {
+		d.overflowAttempts.write(stream, func(attempt openAttempt) {
+			stream.AddUint64(attempt.approvalIndex)
+			stream.AddBytes(attempt.hash[:])
 		})
 	},
 	read: func(d *Directory, input *cryptobyte.String) bool {

@@ -43,7 +43,7 @@ func TestFloodDisplacesOnlyItsOwnOpenAttempts(t *testing.T) {
 		t.Errorf("%d attempts overflow, expected %d and a few guaranteed ones", count, sharedOverflowCount)
 	}
 	restored := new(Directory)
-	require.NoError(t, codec.Parse("section", codec.Encode(0, func(builder *cryptobyte.Builder) { overflowAttemptSection.write(e.Directory, builder) }),
+	require.NoError(t, codec.Parse("section", encodeStream(func(stream *codec.Stream) { overflowAttemptSection.writeRows(e.Directory, stream) }),
 		func(input *cryptobyte.String) bool { return overflowAttemptSection.read(restored, input) }))
 	restoredCount, _ := restored.overflowAttempts.trees.reservedCounts.Get(flooders[0])
 	require.Equal(t, "the restored rows of a flooder", restoredCount, maxOverflowCount)

@@ -207,7 +207,13 @@ func (h *harness) appendBlock(layer *Layer, entries [][]byte) (results []*result
 	return results
 }
 
-func encodeState(machine *Machine) []byte { return codec.Encode(0, machine.Directory().write) }
+func encodeState(machine *Machine) []byte { return encodeStream(machine.Directory().write) }
+
+func encodeStream(write func(*codec.Stream)) []byte {
+	var encoded bytes.Buffer
+	_ = codec.EncodeTo(&encoded, write) // a Buffer does not fail
+	return encoded.Bytes()
+}
 
 func (h *harness) requireSameState(machine *Machine) {
 	h.t.Helper()

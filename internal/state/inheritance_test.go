@@ -185,7 +185,7 @@ func TestNothingIsDecidedUntilTheInheritedStateIsLoaded(t *testing.T) {
 
 	successor.commit(blockInterval)
 	successor.requireRefusal(request, ErrInactiveKey)
-	if !bytes.Equal(successor.leader.Directory().registry.getEncoded(), h.leader.Directory().registry.getEncoded()) {
+	if !bytes.Equal(encodeStream(successor.leader.Directory().registry.write), encodeStream(h.leader.Directory().registry.write)) {
 		t.Error("the successor's registry differs from its predecessor's")
 	}
 	if successor.leader.inheritedParts != nil {

@@ -97,7 +97,7 @@ var recentApprovalSection = snapshotSection{
 	countRows: func(d *Directory) int {
 		return divideUp(int(min(d.recentApprovals.addedCount, certificate.RecentApprovalRange)), recentRowsPerEstimate)
 	},
-	write: func(d *Directory, builder *cryptobyte.Builder) { d.recentApprovals.write(builder, d.logSize) },
+	writeRows: func(d *Directory, stream *codec.Stream) { d.recentApprovals.write(stream, d.logSize) },
 	read: func(d *Directory, input *cryptobyte.String) bool {
 		ok := d.recentApprovals.read(input, d.logSize)
 		d.recentApprovals.expire(d.time, d.logSize)
@@ -105,9 +105,9 @@ var recentApprovalSection = snapshotSection{
 	},
 }
 
-func (r *recentApprovals) write(builder *cryptobyte.Builder, logSize uint64) {
-	builder.AddUint64(r.addedCount)
-	builder.AddUint64(uint64(r.lastExpiry))
+func (r *recentApprovals) write(stream *codec.Stream, logSize uint64) {
+	stream.AddUint64(r.addedCount)
+	stream.AddUint64(uint64(r.lastExpiry))
 	var encoded []byte
 	for _, chunk := range append(slices.Clip(r.chunks), &recentChunk{rows: r.open.listRows()}) {
 		encoded = encoded[:0]
@@ -117,9 +117,10 @@ func (r *recentApprovals) write(builder *cryptobyte.Builder, logSize uint64) {
 				encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(row.expiry)), row.leafHash[:]...)
 			}
 		}
-		builder.AddBytes(encoded)
+		stream.AddBytes(encoded)
+		stream.EndRow()
 	}
-	builder.AddUint32(0)
+	stream.AddUint32(0)
 }
 
 func (r *recentApprovals) read(input *cryptobyte.String, logSize uint64) bool {

@@ -243,7 +243,7 @@ func TestRecentApprovalsMatchAList(t *testing.T) {
 		var now certificate.Timestamp
 		var logSize uint64
 		encode := func(source *recentApprovals) []byte {
-			return codec.Encode(0, func(builder *cryptobyte.Builder) { source.write(builder, logSize) })
+			return encodeStream(func(stream *codec.Stream) { source.write(stream, logSize) })
 		}
 		for range rapid.IntRange(1, 12).Draw(t, "block count") {
 			now += certificate.Timestamp(rapid.IntRange(1, 40).Draw(t, "time step"))

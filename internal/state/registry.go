@@ -138,7 +138,7 @@ type registry struct {
 
 	// encoded caches the registry's part of a snapshot, which is most of it.
 	encodeOnce sync.Once
-	encoded    []byte
+	encoded    [][]byte
 
 	// inactiveHolders caches the result of listInactiveHolders, by role.
 	inactiveHoldersOnce sync.Once

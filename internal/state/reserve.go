@@ -115,12 +115,12 @@ func (t *trees[V]) releaseRow(key string) {
 }
 
 // writeReservations ends a snapshot. It adds nothing if no row is reserved.
-func (d *Directory) writeReservations(builder *cryptobyte.Builder) {
+func (d *Directory) writeReservations(stream *codec.Stream) {
 	if d.uses.countReservedRows()+d.quotas.countReservedRows()+d.leases.countReservedRows()+d.freezes.countReservedRows() > 0 {
-		d.uses.writeOwners(builder)
-		d.quotas.writeOwners(builder)
-		d.leases.writeOwners(builder)
-		d.freezes.writeOwners(builder)
+		d.uses.writeOwners(stream)
+		d.quotas.writeOwners(stream)
+		d.leases.writeOwners(stream)
+		d.freezes.writeOwners(stream)
 	}
 }
 
@@ -128,12 +128,13 @@ func (d *Directory) readReservations(input *cryptobyte.String) bool {
 	return input.Empty() || d.uses.readOwners(input) && d.quotas.readOwners(input) && d.leases.readOwners(input) && d.freezes.readOwners(input)
 }
 
-func (t *table[V]) writeOwners(builder *cryptobyte.Builder) {
-	builder.AddUint32(uint32(t.countReservedRows()))
+func (t *table[V]) writeOwners(stream *codec.Stream) {
+	stream.AddUint32(uint32(t.countReservedRows()))
 	if t.trees != nil {
 		t.trees.owners.Scan(func(key, owner string) bool {
-			codec.AddBytes16(builder, []byte(key))
-			codec.AddString8(builder, owner)
+			codec.AddBytes16(stream.Builder, []byte(key))
+			codec.AddString8(stream.Builder, owner)
+			stream.EndRow()
 			return true
 		})
 	}

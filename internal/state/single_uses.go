@@ -11,6 +11,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // From Rules5 the use of an approval of one resource is a row of singleUses while that has room, and otherwise of
@@ -130,27 +131,43 @@ func (s *singleUses) prune(now certificate.Timestamp, maxCount int) {
 var singleUseSection = snapshotSection{
 	name:      "single_uses",
 	countRows: func(d *Directory) int { return divideUp(d.singleUses.countRows(), singleUsesPerEstimate) },
-	write:     func(d *Directory, builder *cryptobyte.Builder) { d.singleUses.write(builder) },
+	writeRows: func(d *Directory, stream *codec.Stream) { d.singleUses.write(stream) },
 	read:      func(d *Directory, input *cryptobyte.String) bool { return d.singleUses.read(input) },
 	fork:      func(d *Directory) { d.singleUses.prune(d.time, getPruneLimit(d.Rules())) },
 }
 
-func (s *singleUses) write(builder *cryptobyte.Builder) {
+func (s *singleUses) write(stream *codec.Stream) {
 	scanTree := func(yield func(singleUse) bool) {
 		if s.tree != nil {
 			s.tree.Scan(yield)
 		}
 	}
 	for _, rows := range []iter.Seq[singleUse]{scanTree, slices.Values(s.buffer.listRows())} {
-		var encoded []byte
-		var previous singleUse
-		for row := range rows {
-			encoded = binary.AppendVarint(encoded, int64(row.expiry-previous.expiry))
-			encoded = binary.AppendVarint(encoded, int64(row.approvalIndex-previous.approvalIndex))
-			encoded, previous = binary.AppendUvarint(encoded, row.packedUse), row
-		}
-		addBytes32(builder, encoded)
+		size := 0
+		visitEncodedUses(rows, func(part []byte) { size += len(part) })
+		stream.AddUint32(uint32(size))
+		visitEncodedUses(rows, func(part []byte) {
+			stream.AddBytes(part)
+			stream.EndRow()
+		})
 	}
+}
+
+// visitEncodedUses passes the encoding of rows to visit in consecutive parts, which share one buffer.
+func visitEncodedUses(rows iter.Seq[singleUse], visit func(part []byte)) {
+	const partSize = 4 << 10
+	var encoded []byte
+	var previous singleUse
+	for row := range rows {
+		encoded = binary.AppendVarint(encoded, int64(row.expiry-previous.expiry))
+		encoded = binary.AppendVarint(encoded, int64(row.approvalIndex-previous.approvalIndex))
+		encoded, previous = binary.AppendUvarint(encoded, row.packedUse), row
+		if len(encoded) >= partSize {
+			visit(encoded)
+			encoded = encoded[:0]
+		}
+	}
+	visit(encoded)
 }
 
 func (s *singleUses) read(input *cryptobyte.String) bool {

@@ -11,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -28,7 +27,7 @@ func TestSingleUsesMatchAMapInEveryBranch(t *testing.T) {
 			next := versions[rapid.IntRange(0, len(versions)-1).Draw(t, "parent")]
 			next.model, next.now = maps.Clone(next.model), next.now+certificate.Timestamp(rapid.IntRange(1, 60).Draw(t, "time step"))
 			if rapid.Bool().Draw(t, "is restored") {
-				encoded := cryptobyte.String(codec.Encode(0, next.table.write))
+				encoded := cryptobyte.String(encodeStream(next.table.write))
 				restored := singleUses{}
 				if !restored.read(&encoded) || !slices.Equal(restored.buffer.listRows(), next.table.buffer.listRows()) || restored.countRows() != next.table.countRows() {
 					t.Fatalf("the restored table has %d rows or another buffer, expected %d rows", restored.countRows(), next.table.countRows())

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -47,19 +49,28 @@ type snapshotSchedule struct {
 	uncertified *Snapshot
 }
 
-// Encode returns the canonical encoding. It takes time in proportion to the state.
+// EncodeTo writes the canonical encoding to output in small parts. It takes time in proportion to the state.
+func (s *Snapshot) EncodeTo(output io.Writer) error { return codec.EncodeTo(output, s.directory.write) }
+
+// Encode returns what EncodeTo writes. A running member must not call it, since the result can have hundreds of MiB.
 func (s *Snapshot) Encode() []byte {
-	// Under load most bytes are in these rows, and a buffer that grows would copy them several times.
-	const typicalRowSize = 96
-	d := s.directory
-	return codec.Encode(len(d.registry.getEncoded())+4096+typicalRowSize*(d.countSectionRows()+d.uses.countRows()), d.write)
+	var encoded bytes.Buffer
+	_ = s.EncodeTo(&encoded) // a Buffer does not fail
+	return encoded.Bytes()
 }
 
 // Digest returns HashSnapshot(s.Encode()), which it computes once.
 func (s *Snapshot) Digest() certificate.Hash {
-	s.digestOnce.Do(func() { s.digest = HashSnapshot(s.Encode()) })
+	s.digestOnce.Do(func() {
+		hash := sha256.New()
+		_ = s.EncodeTo(hash) // a hash does not fail
+		s.digest = certificate.Hash(hash.Sum(nil))
+	})
 	return s.digest
 }
+
+// GetHeader returns what ParseSnapshotHeader finds in the encoding.
+func (s *Snapshot) GetHeader() SnapshotHeader { return s.directory.getSnapshotHeader() }
 
 // HashSnapshot returns the digest that certifies an encoded snapshot, which
 // starts with its own domain string.

@@ -82,7 +82,8 @@ func (d *Directory) getSnapshotMagic() string {
 	return snapshotMagicV5
 }
 
-func (d *Directory) write(builder *cryptobyte.Builder) {
+func (d *Directory) write(stream *codec.Stream) {
+	builder := stream.Builder
 	builder.AddBytes([]byte(d.getSnapshotMagic()))
 	builder.AddBytes(d.councilID[:])
 	builder.AddUint64(uint64(d.time))
@@ -92,27 +93,28 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		builder.AddUint64(uint64(mark.expiry))
 		builder.AddUint64(mark.index)
 	})
-	addBytes32(builder, d.registry.getEncoded())
+	d.registry.write(stream)
 	d.members.write(builder)
 	builder.AddUint32(uint32(d.pending.countRows()))
 	for _, found := range d.pending.scan("") {
 		found.value.write(builder)
+		stream.EndRow()
 	}
-	d.uploads.write(builder, func(part []byte) { codec.AddBytes16(builder, part) })
-	d.uses.write(builder, func(u use) { u.write(builder) })
-	d.quotas.write(builder, func(uses []certificate.Timestamp) {
+	d.uploads.write(stream, func(part []byte) { codec.AddBytes16(builder, part) })
+	d.uses.write(stream, func(u use) { u.write(builder) })
+	d.quotas.write(stream, func(uses []certificate.Timestamp) {
 		codec.AddList(builder, uses, func(expiry *certificate.Timestamp, builder *cryptobyte.Builder) { builder.AddUint64(uint64(*expiry)) })
 	})
-	d.leases.write(builder, func(l lease) {
+	d.leases.write(stream, func(l lease) {
 		codec.AddString8(builder, l.holder.Value())
 		builder.AddUint64(l.index)
 	})
-	d.freezes.write(builder, func(freeze) {})
-	d.proposers.write(builder, func(struct{}) {})
+	d.freezes.write(stream, func(freeze) {})
+	d.proposers.write(stream, func(struct{}) {})
 	if d.getSnapshotMagic() != snapshotMagicV1 {
 		codec.AddList(builder, d.members.ready, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
-		d.changed.write(builder, builder.AddUint64)
-		d.fleets.write(builder, func(fleet *fleetApproval) {
+		d.changed.write(stream, builder.AddUint64)
+		d.fleets.write(stream, func(fleet *fleetApproval) {
 			builder.AddUint64(fleet.index)
 			codec.AddBytes16(builder, fleet.input.encoded)
 			if d.Rules() >= certificate.Rules3 {
@@ -124,8 +126,8 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		})
 	}
 	if d.Rules() >= certificate.Rules3 {
-		d.keyDeactivations.write(builder, builder.AddUint64)
-		d.pendingRevocations.write(builder, builder.AddUint64)
+		d.keyDeactivations.write(stream, builder.AddUint64)
+		d.pendingRevocations.write(stream, builder.AddUint64)
 	}
 	if d.Rules() >= certificate.Rules4 {
 		builder.AddUint64(d.rules4Index)
@@ -133,19 +135,19 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		codec.AddBool(builder, d.recheck.mustRepeat)
 		d.recheck.periodic.write(builder)
 		d.recheck.periodicFleets.write(builder)
-		d.largeChanges.write(builder, func(subjects []string) { addStrings(builder, subjects) })
-		d.switchRecords.write(builder, func(record switchRecord) {
+		d.largeChanges.write(stream, func(subjects []string) { addStrings(builder, subjects) })
+		d.switchRecords.write(stream, func(record switchRecord) {
 			builder.AddUint64(uint64(record.time))
-			addBytes32(builder, record.registry.getEncoded())
-			record.freezes.write(builder, func(freeze) {})
-			record.changed.write(builder, builder.AddUint64)
+			record.registry.write(stream)
+			record.freezes.write(stream, func(freeze) {})
+			record.changed.write(stream, builder.AddUint64)
 		})
-		d.unnamedApprovers.write(builder, func(names []string) { addStrings(builder, names) })
+		d.unnamedApprovers.write(stream, func(names []string) { addStrings(builder, names) })
 	}
 	if d.Rules() >= certificate.Rules5 {
-		d.writeSections(builder)
+		d.writeSections(stream)
 	}
-	d.writeReservations(builder)
+	d.writeReservations(stream)
 }
 
 // read sets registryErr if the registry is well formed and does not apply.
@@ -246,7 +248,20 @@ func readStrings(input *cryptobyte.String, values *[]string) bool {
 	})
 }
 
-func (r *registry) getEncoded() []byte {
+func (r *registry) write(stream *codec.Stream) {
+	batches, size := r.getEncodedBatches(), 0
+	for _, batch := range batches {
+		size += len(batch)
+	}
+	stream.AddUint32(uint32(size))
+	for _, batch := range batches {
+		stream.AddBytes(batch)
+		stream.EndRow()
+	}
+}
+
+// getEncodedBatches returns the consecutive parts of the change set that creates r.
+func (r *registry) getEncodedBatches() [][]byte {
 	r.encodeOnce.Do(func() {
 		appendBatch := func(batch certificate.ChangeSet) {
 			encoded, err := batch.Encode()
@@ -256,7 +271,7 @@ func (r *registry) getEncoded() []byte {
 			if r.encoded != nil {
 				encoded = encoded[1:] // only the first batch keeps the version
 			}
-			r.encoded = append(r.encoded, encoded...)
+			r.encoded = append(r.encoded, bytes.Clone(encoded))
 		}
 		appendBatch(prependRules(r.rules, nil))
 		r.visitChanges(appendBatch)
@@ -395,12 +410,13 @@ func (d *Directory) readPending(input *cryptobyte.String) bool {
 	return ok && d.addPending(p, request) == nil
 }
 
-func (t *table[V]) write(builder *cryptobyte.Builder, writeValue func(V)) {
-	builder.AddUint32(uint32(t.countRows()))
+func (t *table[V]) write(stream *codec.Stream, writeValue func(V)) {
+	stream.AddUint32(uint32(t.countRows()))
 	for key, found := range t.scan("") {
-		codec.AddBytes16(builder, []byte(key))
-		builder.AddUint64(uint64(found.expiry))
+		codec.AddBytes16(stream.Builder, []byte(key))
+		stream.AddUint64(uint64(found.expiry))
 		writeValue(found.value)
+		stream.EndRow()
 	}
 }
 

@@ -28,7 +28,11 @@ func ParseSnapshotHeader(encoded []byte) (SnapshotHeader, error) {
 	if !directory.readHeader(&input, &magic) || directory.logSize == 0 {
 		return SnapshotHeader{}, errors.New("the snapshot has a malformed header")
 	}
-	return SnapshotHeader{directory.logSize, directory.time, min(directory.getWindowStart(), directory.logSize-1)}, nil
+	return directory.getSnapshotHeader(), nil
+}
+
+func (d *Directory) getSnapshotHeader() SnapshotHeader {
+	return SnapshotHeader{d.logSize, d.time, min(d.getWindowStart(), d.logSize-1)}
 }
 
 // readHeader reads the fields before the registry.

@@ -16,7 +16,9 @@ type snapshotSection struct {
 	name string
 	// countRows returns 0 if the section is empty. Other results estimate the time to hash it.
 	countRows func(*Directory) int
+	// A section has write, or writeRows if its body can exceed a few MiB.
 	write     func(*Directory, *cryptobyte.Builder)
+	writeRows func(*Directory, *codec.Stream)
 	read      func(*Directory, *cryptobyte.String) bool
 	// fork, which may be nil, makes the section of a copied Directory modifiable, and removes its expired rows.
 	fork func(*Directory)
@@ -56,8 +58,12 @@ func newTableSection[V any](name string, getTable func(*Directory) *table[V],
 	return snapshotSection{
 		name:      name,
 		countRows: func(d *Directory) int { return getTable(d).countRows() },
-		write: func(d *Directory, builder *cryptobyte.Builder) {
-			getTable(d).write(builder, func(value V) { writeValue(&value, builder) })
+		writeRows: func(d *Directory, stream *codec.Stream) {
+			var value V // outside the loop, since it escapes
+			getTable(d).write(stream, func(found V) {
+				value = found
+				writeValue(&value, stream.Builder)
+			})
 		},
 		read: func(d *Directory, input *cryptobyte.String) bool {
 			return getTable(d).read(input, func(value *V) bool { return readValue(value, input) })
@@ -81,14 +87,19 @@ func (d *Directory) countSectionRows() (rowCount int) {
 	return rowCount
 }
 
-func (d *Directory) writeSections(builder *cryptobyte.Builder) {
+func (d *Directory) writeSections(stream *codec.Stream) {
 	for _, section := range snapshotSections {
-		if section.countRows(d) > 0 {
-			codec.AddString8(builder, section.name)
-			section.write(d, builder)
+		if section.countRows(d) == 0 {
+			continue
+		}
+		codec.AddString8(stream.Builder, section.name)
+		if section.writeRows != nil {
+			section.writeRows(d, stream)
+		} else {
+			section.write(d, stream.Builder)
 		}
 	}
-	builder.AddUint8(0)
+	stream.AddUint8(0)
 }
 
 // readSections refuses a section that is unknown, out of order or empty.

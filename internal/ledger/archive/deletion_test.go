@@ -17,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -32,7 +33,7 @@ func (f *fixture) listObjectNames() (names []string) {
 func (f *fixture) keepSnapshot(digestIndex uint64) logstore.KeptSnapshot {
 	data := fmt.Append(nil, "state ", digestIndex)
 	kept := logstore.KeptSnapshot{DigestIndex: digestIndex, Time: certificate.Timestamp(digestIndex), Digest: sha256.Sum256(data)}
-	require.NoError(f.t, f.store.PutSnapshot(kept, data))
+	require.NoError(f.t, f.store.PutSnapshot(kept, disk.WriteBytes(data)))
 	return kept
 }
 

@@ -96,9 +96,10 @@ func (a *Archiver) UploadSnapshots(ctx context.Context) error {
 		if a.archivedSnapshots[kept.DigestIndex] {
 			continue
 		}
-		data, err := a.store.ReadSnapshot(kept)
+		snapshot, err := a.store.OpenVerifiedSnapshot(ctx, kept, nil)
 		if err == nil {
-			err = a.archive.putObject(ctx, getSnapshotObjectName(kept), throttledReader{ctx, bytes.NewReader(data), a.throttle}, int64(len(data)), false)
+			err = a.archive.putObject(ctx, getSnapshotObjectName(kept), throttledReader{ctx, snapshot, a.throttle}, snapshot.Size(), false)
+			_ = snapshot.Close() // nothing is written
 		}
 		if err != nil && !errors.Is(err, errObjectExists) {
 			return fmt.Errorf("upload the snapshot %s: %w", kept.FileName(), err)

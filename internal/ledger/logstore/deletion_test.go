@@ -155,7 +155,7 @@ func TestDamagedSnapshotIsNeverReturnedAndCanBeReplaced(t *testing.T) {
 	fileSystem := f.newFilledDisk()
 	store, data := f.open(fileSystem), []byte("state")
 	kept := KeptSnapshot{DigestIndex: 300, Time: f.Tip.Time, Digest: sha256.Sum256(data)}
-	require.NoError(t, store.PutSnapshot(kept, data))
+	require.NoError(t, store.PutSnapshot(kept, disk.WriteBytes(data)))
 	store = f.open(fileSystem)
 	for candidate, expected := range map[KeptSnapshot]bool{
 		{DigestIndex: 257, Time: kept.Time}: false, {DigestIndex: 383, Time: kept.Time}: false, {DigestIndex: 384, Time: kept.Time}: true,
@@ -166,7 +166,7 @@ func TestDamagedSnapshotIsNeverReturnedAndCanBeReplaced(t *testing.T) {
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, store.getPath(SnapshotsDirectory, kept.FileName()), []byte("other")))
 	require.NoError(t, store.ScrubSnapshots(t.Context(), skipThrottle))
 	require.Equal(t, "whether the damaged snapshot is needed", store.NeedsSnapshot(kept), true)
-	require.NoError(t, store.PutSnapshot(kept, data))
+	require.NoError(t, store.PutSnapshot(kept, disk.WriteBytes(data)))
 	require.Equal(t, "the snapshot", string(require.Value(store.ReadSnapshot(kept))), "state")
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -127,8 +128,8 @@ func (s *Store) NeedsSnapshot(candidate KeptSnapshot) bool {
 	return candidate.DigestIndex >= current.start.minIndex && !slices.ContainsFunc(slices.Concat(before[max(len(before), 1)-1:], rest[:min(len(rest), 1)]), sharesInterval)
 }
 
-// PutSnapshot durably stores an encoded state that the caller has verified against the entry at kept.DigestIndex.
-func (s *Store) PutSnapshot(kept KeptSnapshot, data []byte) error {
+// PutSnapshot durably stores the encoded state that write produces, which the caller has verified against the entry at kept.DigestIndex.
+func (s *Store) PutSnapshot(kept KeptSnapshot, write func(io.Writer) error) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	before, rest := s.ListSnapshots().Split(kept.DigestIndex)
@@ -137,7 +138,7 @@ func (s *Store) PutSnapshot(kept KeptSnapshot, data []byte) error {
 	}
 	err := disk.CreateDirectory(s.fileSystem, s.getPath(SnapshotsDirectory))
 	if err == nil {
-		err = disk.WriteFileAtomically(s.fileSystem, s.getPath(SnapshotsDirectory, kept.FileName()), data)
+		err = disk.StreamFileInParts(s.fileSystem, s.getPath(SnapshotsDirectory, kept.FileName()), write, segment.MaxUnsyncedBytes)
 	}
 	if err != nil {
 		return fmt.Errorf("keep the snapshot of index %d: %w", kept.DigestIndex, err)
@@ -149,21 +150,49 @@ func (s *Store) PutSnapshot(kept KeptSnapshot, data []byte) error {
 // ReadSnapshotFile returns the file of kept in directory. One that is missing or has another digest gives ErrDamaged.
 func ReadSnapshotFile(fileSystem disk.FS, directory string, kept KeptSnapshot) ([]byte, error) {
 	data, err := disk.ReadFile(fileSystem, filepath.Join(directory, SnapshotsDirectory, kept.FileName()))
+	if err = kept.checkRead(sha256.Sum256(data), err); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// checkRead returns the error of a read of k's file that has found digest, or has failed with err.
+func (k KeptSnapshot) checkRead(digest segment.Hash, err error) error {
 	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
-		return nil, fmt.Errorf("%w: %w", segment.ErrDamaged, err)
+		return fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	}
-	if err == nil && sha256.Sum256(data) != kept.Digest {
-		return nil, fmt.Errorf("%w: snapshot %s does not have its digest", segment.ErrDamaged, kept.FileName())
+	if err == nil && digest != k.Digest {
+		return fmt.Errorf("%w: snapshot %s does not have its digest", segment.ErrDamaged, k.FileName())
 	}
-	return data, err
+	return err
 }
 
 // ReadSnapshot returns the encoded state of kept. A damaged one leaves ListSnapshots, so that it is fetched or
 // computed again. Its file stays until then, since a read error may be transient.
 func (s *Store) ReadSnapshot(kept KeptSnapshot) ([]byte, error) {
 	data, err := ReadSnapshotFile(s.fileSystem, s.directory, kept)
+	s.unlistIfDamaged(kept, err)
+	return data, err
+}
+
+// OpenVerifiedSnapshot is ReadSnapshot without the state in memory. throttle may be nil.
+func (s *Store) OpenVerifiedSnapshot(ctx context.Context, kept KeptSnapshot, throttle Throttle) (*SnapshotReader, error) {
+	snapshot, err := OpenSnapshotReader(ctx, s.fileSystem, s.getPath(SnapshotsDirectory, kept.FileName()), 0, throttle)
+	if err != nil {
+		err = kept.checkRead(segment.Hash{}, err)
+	} else if err = kept.checkRead(snapshot.Digest, nil); err != nil {
+		_ = snapshot.Close() // nothing is written
+	}
+	if err != nil {
+		s.unlistIfDamaged(kept, err)
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func (s *Store) unlistIfDamaged(kept KeptSnapshot, err error) {
 	if !errors.Is(err, segment.ErrDamaged) {
-		return data, err
+		return
 	}
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
@@ -171,7 +200,6 @@ func (s *Store) ReadSnapshot(kept KeptSnapshot) ([]byte, error) {
 		s.logger.Error("a kept snapshot is damaged, and will be replaced", "digest_index", kept.DigestIndex, "error", err)
 		s.updateView(func(v *view) { v.snapshots = slices.Concat(before, rest[1:]) })
 	}
-	return nil, err
 }
 
 // OpenSnapshot opens the file of kept for a reader that checks its digest.
@@ -207,13 +235,13 @@ func (s *Store) ScrubSnapshots(ctx context.Context, throttle Throttle) error {
 	snapshots := s.ListSnapshots()
 	split := rand.IntN(len(snapshots) + 1)
 	for _, kept := range slices.Concat(snapshots[split:], snapshots[:split]) {
-		data, err := s.ReadSnapshot(kept)
-		if err == nil || errors.Is(err, segment.ErrDamaged) {
-			err = throttle(ctx, len(data))
+		snapshot, err := s.OpenVerifiedSnapshot(ctx, kept, throttle)
+		if err == nil {
+			err = snapshot.Close()
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, segment.ErrDamaged) {
 			return err
 		}
 	}
-	return nil
+	return ctx.Err()
 }

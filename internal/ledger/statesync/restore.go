@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -136,8 +137,9 @@ func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certif
 // downloadSnapshot returns the response to r, and the certificate of its digest entry.
 func (c *Client) downloadSnapshot(ctx context.Context, source *peer, r request) (*ledger.SnapshotFile, *certificate.Certificate, error) {
 	var (
-		snapshot ledger.SnapshotFile
-		proof    *certificate.Certificate
+		parts [][]byte // joined once, since the runtime cannot preempt the copy that grows a slice
+		size  int
+		proof *certificate.Certificate
 	)
 	for chunk, err := range source.fetchChunks(ctx, r, maxValueSize) {
 		switch {
@@ -146,13 +148,14 @@ func (c *Client) downloadSnapshot(ctx context.Context, source *peer, r request) 
 			proof, err = c.parseDigestProof(chunk)
 		case len(chunk) == 0:
 			err = errors.New("snapshot has an empty part")
-		case len(snapshot.Data)+len(chunk) > c.snapshotLimit.size:
+		case size+len(chunk) > c.snapshotLimit.size:
 			err = fmt.Errorf("snapshot exceeds %d bytes", c.snapshotLimit.size)
 			if !source.isRemoved() {
 				c.snapshotLimit.recordExcess(source.id, c.ledger.Council().Membership().FaultLimit())
 			}
 		default:
-			snapshot.Data = append(snapshot.Data, chunk...)
+			parts = appendSnapshotPart(parts, chunk)
+			size += len(chunk)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -161,11 +164,20 @@ func (c *Client) downloadSnapshot(ctx context.Context, source *peer, r request) 
 	if proof == nil {
 		return nil, nil, errUnavailable
 	}
-	snapshot.DigestIndex = proof.Index
+	snapshot := ledger.SnapshotFile{DigestIndex: proof.Index, Data: bytes.Join(parts, nil)}
 	if _, err := snapshot.Verify(proof.Entry); err != nil {
 		return nil, nil, err
 	}
 	return &snapshot, proof, nil
+}
+
+// appendSnapshotPart merges small chunks, so that a peer cannot make the list of parts larger than their bytes.
+func appendSnapshotPart(parts [][]byte, chunk []byte) [][]byte {
+	if last := len(parts) - 1; last >= 0 && len(parts[last]) < maxValueSize {
+		parts[last] = append(parts[last], chunk...)
+		return parts
+	}
+	return append(parts, chunk)
 }
 
 func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error) {

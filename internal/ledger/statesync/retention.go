@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -131,11 +130,11 @@ func (s *Server) writeKeptSnapshot(ctx context.Context, digestIndex uint64, outp
 	if len(snapshots) == 0 || snapshots[0].DigestIndex != digestIndex {
 		return errUnavailable
 	}
-	data, err := s.ledger.Store.ReadSnapshot(snapshots[0])
+	snapshot, err := s.ledger.Store.OpenVerifiedSnapshot(ctx, snapshots[0], nil)
 	if err != nil {
 		return err
 	}
-	return s.writeSnapshot(ctx, &ledger.SnapshotFile{DigestIndex: digestIndex, Data: data}, output)
+	return s.writeSnapshot(ctx, digestIndex, snapshot, output)
 }
 
 func (s *Server) writeEdge(ctx context.Context, logSize uint64, output io.Writer) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 const (
@@ -103,11 +104,11 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 	case requestMinIndex:
 		return s.writeMinIndex(output)
 	default:
-		stored, err := s.ledger.ReadSnapshot()
+		snapshot, digestIndex, err := s.ledger.OpenSnapshot(ctx)
 		if err != nil {
 			return err
 		}
-		return s.writeSnapshot(ctx, stored, output)
+		return s.writeSnapshot(ctx, digestIndex, snapshot, output)
 	}
 }
 
@@ -129,15 +130,22 @@ func (s *Server) writeStatus(knownSequence uint64, asksCurrent bool, output io.W
 	return writeChunk(output, chunkData, []byte(currentMarker))
 }
 
-func (s *Server) writeSnapshot(ctx context.Context, stored *ledger.SnapshotFile, output io.Writer) error {
-	proof, err := s.ledger.Store.NewReader(ctx, nil).Prove(stored.DigestIndex)
+// writeSnapshot closes snapshot.
+func (s *Server) writeSnapshot(ctx context.Context, digestIndex uint64, snapshot *logstore.SnapshotReader, output io.Writer) error {
+	defer func() { _ = snapshot.Close() }() // nothing is written
+	proof, err := s.ledger.Store.NewReader(ctx, nil).Prove(digestIndex)
 	if err != nil {
 		return err
 	}
 	if err := writeChunk(output, chunkData, proof.Encode()); err != nil {
 		return err
 	}
-	for part := range slices.Chunk(stored.Data, maxValueSize) {
+	buffer := make([]byte, maxValueSize)
+	for remainingSize := snapshot.Size(); remainingSize > 0; remainingSize -= maxValueSize {
+		part := buffer[:min(remainingSize, maxValueSize)]
+		if _, err := io.ReadFull(snapshot, part); err != nil {
+			return err
+		}
 		if err := writeChunk(output, chunkData, part); err != nil {
 			return err
 		}
