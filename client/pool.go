@@ -55,6 +55,12 @@ func (c *Client) prepareAgreement() {
 	c.router.PrepareAgreement(time.Now())
 }
 
+func (c *Client) recordRedemption() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.router.RecordRedemption(time.Now())
+}
+
 // recordConnection takes a TCP handshake, and returns when the TLS handshake may start.
 func (c *Client) recordConnection(ctx context.Context, site string, roundTrip time.Duration) {
 	c.mutex.Lock()

@@ -79,5 +79,9 @@ func (c *Client) submitUse(ctx context.Context, signer Signer, template certific
 	}
 	request.ID, request.Justification = template.ID, template.Justification
 	defer c.recordUse(time.Now())
-	return c.Submit(ctx, signer, *request)
+	result, err := c.Submit(ctx, signer, *request)
+	if err == nil && template.Kind == certificate.RequestRedeem {
+		c.recordRedemption()
+	}
+	return result, err
 }

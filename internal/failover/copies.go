@@ -52,8 +52,9 @@ func (r *Router) newCopier(principal string, now time.Time) copier {
 	if principal == "" {
 		return c
 	}
+	needsStandbys := !r.isPoolUsable()
 	for _, e := range r.ranking {
-		if e.isUsable() {
+		if e.isUsable() && (needsStandbys || !e.isStandby) {
 			c.candidates = append(c.candidates, candidate{e, e.refusedAt[principal]})
 		}
 	}

@@ -21,6 +21,8 @@ type pool struct {
 	// hasFailure reports that a stream has failed.
 	hasFailure     bool
 	hasDialedEarly bool
+	// hasRedeemed is set by the first RecordRedemption.
+	hasRedeemed bool
 }
 
 // MarkWarm lets the client connect to its whole pool.
@@ -54,7 +56,7 @@ func (r *Router) choosePool() {
 	slices.SortStableFunc(r.endpoints, func(a, b *Endpoint) int { return getRank(a) - getRank(b) })
 	r.pool.size = max(r.CountRequiredAgreement(), len(counts))
 	for i, e := range r.endpoints {
-		e.isPooled = i < r.pool.size
+		e.isPooled, e.isStandby = i < r.pool.size, false
 	}
 }
 
@@ -70,7 +72,7 @@ func (r *Router) MaintainPool(now time.Time) {
 	}
 	knowsSite := len(r.endpoints) > 0 && r.endpoints[0].member.Site == r.site
 	for i, e := range r.endpoints {
-		if e.isPooled && (p.isWarm || i == 0 || !knowsSite && e.indexInSite == 0) {
+		if e.isStandby || e.isPooled && (p.isWarm || i == 0 || !knowsSite && e.indexInSite == 0) {
 			r.openStream(e, now)
 		}
 	}

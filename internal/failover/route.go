@@ -52,12 +52,13 @@ func (c *Call) countShedAttempts() (count int) {
 
 // countMissingAttempts does not depend on attempts at frozen members, nor on up to f overdue ones of a read,
 // since f members may withhold it. An overdue attempt counts twice, so that three rounds get past ten such members.
+// It counts once if the loss of one site explains all of them, which must not send a thousand clients to twice the members that they need.
 func (r *Router) countMissingAttempts(call *Call, now time.Time) (missingCount int, dueAt time.Time) {
 	missingCount = 1
 	if call.needsAgreement() {
 		missingCount = r.countRequiredClaims(call) - call.agreedCount
 	}
-	overdueCount := 0
+	overdueCount, overdueSite, hasSeveralSites := 0, "", false
 	for _, a := range call.attempts {
 		if a.isFinished || !a.isAnswered && a.endpoint.isFrozen {
 			continue
@@ -69,10 +70,28 @@ func (r *Router) countMissingAttempts(call *Call, now time.Time) (missingCount i
 		if overdueAt := a.getOverdueTime().Add(r.GetOwnDelay()); now.Before(overdueAt) {
 			dueAt = selectEarlierTime(dueAt, overdueAt)
 		} else {
-			overdueCount++
+			hasSeveralSites = hasSeveralSites || overdueCount > 0 && overdueSite != a.endpoint.member.Site
+			overdueCount, overdueSite = overdueCount+1, a.endpoint.member.Site
 		}
 	}
-	return missingCount + min(2*overdueCount, r.membership.FaultLimit()), dueAt
+	if overdueCount > 0 && (overdueCount == 1 || hasSeveralSites || !call.isSiteSilent(overdueSite, now)) {
+		overdueCount *= 2
+	}
+	return missingCount + min(overdueCount, r.membership.FaultLimit()), dueAt
+}
+
+// isSiteSilent reports that an attempt at site is overdue or frozen, and that no member there has answered the call.
+func (c *Call) isSiteSilent(site string, now time.Time) (isSilent bool) {
+	for _, a := range c.attempts {
+		switch {
+		case a.endpoint.member.Site != site:
+		case a.isAnswered:
+			return false
+		case a.endpoint.isFrozen || !now.Before(a.getOverdueTime()):
+			isSilent = true
+		}
+	}
+	return isSilent
 }
 
 // getOverdueTime allows a read more time while its member answers other reads, and no other member has answered this one.
@@ -124,6 +143,9 @@ func (r *Router) chooseEndpoint(call *Call, now time.Time) (best *Endpoint) {
 			}
 			if !e.IsReady() || now.Before(e.getPenaltyEnd()) {
 				rank = 1
+			}
+			if call.agreedCount > 0 && !call.isSubmission() && call.isSiteSilent(e.member.Site, now) {
+				rank = 2
 			}
 		case !e.isPooled && !e.IsReady():
 			if call.isSubmission() {

@@ -123,6 +123,8 @@ type Endpoint struct {
 	// indexInSite is the member's position in the client's random order of its site.
 	indexInSite int
 	isPooled    bool
+	// isStandby marks a spare whose stream stays open.
+	isStandby bool
 	// failureCount counts consecutive failed streams, and sets retryAt.
 	failureCount int
 	retryAt      time.Time

@@ -25,7 +25,7 @@ func (r *Router) closeSurplusSpares(now time.Time) (missingCount int) {
 		case e.isPooled && !e.isUsable():
 			missingCount++
 		case !e.isSpare():
-		case missingCount == 0 && e.stream.unanswered.length == 0:
+		case missingCount == 0 && e.stream.unanswered.length == 0 && !e.isStandby:
 			r.CloseStream(e.stream, ErrIdle, now)
 		case e.isUsable() || now.Sub(e.stream.openedAt) < spareAge:
 			missingCount = max(missingCount-1, 0)
@@ -72,6 +72,33 @@ func (r *Router) openSpare(now time.Time) {
 	if best != nil {
 		r.openStream(best, now)
 	}
+}
+
+// RecordRedemption takes a successful redemption. A device needs f + 1 answers for each, which the pool cannot give without one of
+// its sites. So each but a client's first adds a standby, until f + 1 streams remain whichever site is lost.
+func (r *Router) RecordRedemption(now time.Time) {
+	isFirst := !r.pool.hasRedeemed
+	r.pool.hasRedeemed = true
+	if isFirst || r.GetOwnDelay() > 0 || !r.isPoolUsable() {
+		return
+	}
+	// The endpoints take the sites in turn, so the last of a prefix is at a site with the most members in it.
+	countOutsideSite := func(length int) int { return length - (r.endpoints[length-1].indexInSite + 1) }
+	requiredCount := r.CountRequiredAgreement()
+	if len(r.endpoints) == 0 || countOutsideSite(len(r.endpoints)) < requiredCount {
+		return
+	}
+	for i := r.pool.size; i < len(r.endpoints) && countOutsideSite(i) < requiredCount; i++ {
+		if e := r.endpoints[i]; !e.isStandby {
+			e.isStandby = true
+			r.openStream(e, now)
+			return
+		}
+	}
+}
+
+func (r *Router) isPoolUsable() bool {
+	return !slices.ContainsFunc(r.endpoints, func(e *Endpoint) bool { return e.isPooled && !e.isUsable() })
 }
 
 func (r *Router) hasMissingMember(site string) bool {
