@@ -24,9 +24,12 @@ func (m *member) sendEncoded(to certificate.MemberID, message wire.Message, fram
 	if m.options.Interceptor != nil && !m.options.Interceptor.FilterOutgoing(to, message) {
 		return
 	}
-	if _, isCosignature := message.(*wire.Cosignature); isCosignature {
+	switch message.(type) {
+	case *wire.Cosignature:
 		m.transport.SendDeferred(to, frame) // with the next heartbeat
-	} else {
+	case *wire.Heartbeat, *wire.Manifest, *wire.Batch, *wire.ManifestQC, *wire.Gossip:
+		m.transport.Enqueue(to, classifyMessage(message), frame) // these go to every peer, and no vote should wait for those writes
+	default:
 		m.transport.Send(to, classifyMessage(message), frame)
 	}
 }

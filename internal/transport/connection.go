@@ -46,6 +46,8 @@ type connection struct {
 	queue   sendQueue
 	// writeMutex orders the writes. The writer goroutine holds it while it waits for the peer, so a sender only tries it.
 	writeMutex sync.Mutex
+	// isFlushDue reports frames for Transport.flushQueues.
+	isFlushDue atomic.Bool
 	// deferredFrame waits for the next write, or is nil.
 	deferredFrame atomic.Pointer[[]byte]
 

@@ -50,25 +50,31 @@ type sendQueue struct {
 	sizes  [classCount]int
 }
 
-// push appends frame, or reports that the queue of class is full.
+// push appends frame, or reports that the queue of class is full. The caller must cause a write.
 func (q *sendQueue) push(class Class, frame []byte) bool {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	size := q.sizes[class] + len(frame) + queuedFrameOverhead
 	if size > queueCapacities[class] {
-		q.mutex.Unlock()
 		return false
 	}
 	q.sizes[class] = size
 	q.frames[class] = append(q.frames[class], frame)
-	q.mutex.Unlock()
-	q.ready.Notify()
 	return true
 }
 
-func (q *sendQueue) isEmpty() bool {
+// popSmallBatch appends all frames to batch, or none if they exceed maxDirectSize.
+func (q *sendQueue) popSmallBatch(batch [][]byte) (_ [][]byte, isSmall bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.sizes == [classCount]int{}
+	totalSize := 0
+	for _, size := range q.sizes {
+		totalSize += size
+	}
+	if totalSize > maxDirectSize {
+		return batch, false
+	}
+	return q.popLocked(batch), true
 }
 
 // popBatch appends the next frames to batch. Every class that has frames
@@ -76,6 +82,10 @@ func (q *sendQueue) isEmpty() bool {
 func (q *sendQueue) popBatch(batch [][]byte) [][]byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	return q.popLocked(batch)
+}
+
+func (q *sendQueue) popLocked(batch [][]byte) [][]byte {
 	limit := consensusBatchSize
 	for class, frames := range q.frames {
 		count, size := 0, 0

@@ -106,6 +106,8 @@ type Transport struct {
 	membership      atomic.Pointer[certificate.Membership]
 	// membershipChanged makes Run start the goroutines of new peers.
 	membershipChanged wait.Signal
+	// flushDue is set after the isFlushDue of any connection.
+	flushDue wait.Signal
 	// peers is indexed by member ID. A peer is never removed: it idles while no member has its ID.
 	peers         [math.MaxUint8 + 1]atomic.Pointer[peer]
 	streamHandler atomic.Pointer[StreamHandler]
@@ -134,6 +136,7 @@ func New(config Config) (*Transport, error) {
 		keyring:           keyring,
 		incarnation:       rand.Uint64(),
 		membershipChanged: wait.NewSignal(),
+		flushDue:          wait.NewSignal(),
 	}
 	t.serverConfig = t.newServerConfig()
 	return t, nil
@@ -155,6 +158,7 @@ func (t *Transport) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = t.config.Listener.Close() })
 	acceptError := make(chan error, 1)
 	group.Go(func() { acceptError <- t.acceptConnections(ctx, &group) })
+	group.Go(func() { t.flushQueues(ctx) })
 
 	ticker := time.NewTicker(t.timing.tick)
 	defer ticker.Stop()
@@ -260,20 +264,39 @@ func (t *Transport) findMember(id certificate.MemberID) (certificate.Member, boo
 // frame exceeds MaxFrameSize. A full Consensus queue also closes the
 // connection, so that both sides observe the gap as a reconnection.
 func (t *Transport) Send(to certificate.MemberID, class Class, frame []byte) bool {
+	c := t.pushFrame(to, class, frame)
+	if c != nil {
+		c.flushQueue()
+	}
+	return c != nil
+}
+
+// Enqueue is Send without a system call on the caller's goroutine. One goroutine writes such
+// frames for all peers, so a broadcast costs one wake-up, and consecutive frames share a write.
+func (t *Transport) Enqueue(to certificate.MemberID, class Class, frame []byte) bool {
+	c := t.pushFrame(to, class, frame)
+	if c != nil && !c.isFlushDue.Swap(true) {
+		t.flushDue.Notify()
+	}
+	return c != nil
+}
+
+// pushFrame returns the connection whose queue has taken frame, or nil if frame is dropped.
+func (t *Transport) pushFrame(to certificate.MemberID, class Class, frame []byte) *connection {
 	c := t.findConnection(to)
 	if c == nil {
-		return false
+		return nil
 	}
 	if len(frame) <= MaxFrameSize {
-		if c.tryWriteFrame(frame) || c.queue.push(class, frame) {
-			return true
+		if c.queue.push(class, frame) {
+			return c
 		}
 		if class == Consensus {
 			c.abort(errQueueOverflow)
 		}
 	}
 	t.counters.droppedFrameCount.Add(1)
-	return false
+	return nil
 }
 
 // SendDeferred is Send for a small frame that is neither urgent nor ordered. It joins the next write

@@ -56,7 +56,6 @@ func TestConsensusFramesPrecedeOtherClasses(t *testing.T) {
 	queue.push(Blocks, large)
 	queue.push(Blocks, large)
 	queue.push(Consensus, []byte("vote"))
-	<-queue.ready
 	if !slices.EqualFunc(queue.popBatch(nil), [][]byte{[]byte("vote"), large, []byte("request")}, bytes.Equal) {
 		t.Error("the first batch is not the vote, one block and the request")
 	}
@@ -122,6 +121,43 @@ func TestDeferredFrameJoinsTheNextWrite(t *testing.T) {
 		if count := c.nodes[0].Statistics().WriteCount - writeCount; intervals == slowTiming && count != 1 {
 			t.Errorf("two frames took %d writes, expected 1", count)
 		}
+	}
+}
+
+func TestEnqueuedAndSentFramesArriveInOrder(t *testing.T) {
+	c := startCouncil(t, 4, slowTiming)
+	c.waitForFullMesh()
+	var expected [][]byte
+	for index := range 1001 {
+		send := c.nodes[0].Enqueue
+		if index%3 == 2 {
+			send = c.nodes[0].Send
+		}
+		frame := bytes.Repeat([]byte{byte(index)}, 1+index*977%(maxDirectSize/4))
+		for to := range certificate.MemberID(3) {
+			if !send(to+1, Consensus, frame) {
+				t.Fatalf("frame %d for member %d was dropped", index, to+1)
+			}
+		}
+		expected = append(expected, frame)
+	}
+	for _, receiver := range c.nodes[1:] {
+		require.WaitUntil(t, testTimeout, "all frames arrive in order", func() bool { return slices.EqualFunc(receiver.getFrames(0), expected, bytes.Equal) })
+	}
+}
+
+func TestEnqueuedFramesShareOneWrite(t *testing.T) {
+	c := startCouncil(t, 4, slowTiming)
+	c.checkDelivery(0, 1)
+	sender := c.nodes[0].findConnection(1)
+	frameCount, writeCount := len(c.nodes[1].getFrames(0)), c.nodes[0].Statistics().WriteCount
+	sender.writeMutex.Lock()
+	c.nodes[0].Enqueue(1, Consensus, []byte("manifest"))
+	c.nodes[0].Enqueue(1, Requests, []byte("batch"))
+	sender.writeMutex.Unlock()
+	require.WaitUntil(t, testTimeout, "the frames arrive", func() bool { return len(c.nodes[1].getFrames(0)) == frameCount+2 })
+	if count := c.nodes[0].Statistics().WriteCount - writeCount; count != 1 {
+		t.Errorf("two frames took %d writes, expected 1", count)
 	}
 }
 

@@ -1,10 +1,13 @@
 package transport
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 const (
-	// maxDirectSize is the largest frame that the sender's goroutine encrypts and
-	// writes itself. Larger ones are worth the wake-up of the writers, which run in parallel.
+	// maxDirectSize is the most that flushQueue encrypts and
+	// writes itself. More is worth the wake-up of the writers, which run in parallel.
 	maxDirectSize = 32 << 10
 	// writeChunkSize bounds the plaintext of one write.
 	writeChunkSize = 256 << 10
@@ -13,23 +16,50 @@ const (
 // plaintextPool shares buffers between connections, since few write at a time.
 var plaintextPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// tryWriteFrame writes frame on the caller's goroutine and without waiting, unless it is large or
-// something precedes it. The writer goroutine takes over any part for which the socket has no room.
-func (c *connection) tryWriteFrame(frame []byte) bool {
-	if len(frame) > maxDirectSize || !c.writeMutex.TryLock() {
-		return false
+// flushQueue writes the queued frames on the caller's goroutine and without waiting. The writer goroutine
+// takes over if they are large, if it is writing already, or for any part for which the socket has no room.
+func (c *connection) flushQueue() {
+	if !c.writeMutex.TryLock() {
+		c.queue.ready.Notify()
+		return
 	}
 	defer c.writeMutex.Unlock()
-	if !c.queue.isEmpty() || c.socket.HasOutput() {
-		return false
+	var buffer [4][]byte
+	batch, isSmall := buffer[:0], false
+	if !c.socket.HasOutput() {
+		batch, isSmall = c.queue.popSmallBatch(batch)
+	}
+	if !isSmall {
+		c.queue.ready.Notify()
+	}
+	if len(batch) == 0 {
+		return
 	}
 	plaintext := plaintextPool.Get().(*[]byte)
 	defer plaintextPool.Put(plaintext)
-	*plaintext = appendDataFrame(c.appendDeferredFrame((*plaintext)[:0]), frame)
+	*plaintext = c.appendDeferredFrame((*plaintext)[:0])
+	for _, frame := range batch {
+		*plaintext = appendDataFrame(*plaintext, frame)
+	}
 	if err := c.writePlaintext(plaintext, false); err != nil {
 		c.abort(err)
 	}
-	return true
+}
+
+// flushQueues writes the frames of Enqueue until ctx ends.
+func (t *Transport) flushQueues(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.flushDue:
+		}
+		for p := range t.iteratePeers {
+			if c := p.current.Load(); c != nil && c.isFlushDue.Swap(false) {
+				c.flushQueue()
+			}
+		}
+	}
 }
 
 func appendDataFrame(plaintext, frame []byte) []byte {
