@@ -39,12 +39,12 @@ func VerifyBatch(checks []SignatureCheck) []bool {
 //
 // The library's batch has a term of A for each signature, and those terms are two thirds of its product.
 func VerifyAll(checks []SignatureCheck) bool {
+	memory := acquireBatchMemory(len(checks))
+	defer memory.release()
 	// Term 0 is that of B, and each distinct key has one after it.
-	keyTerms := append(make([]*curve.ExpandedEdwardsPoint, 0, 1+len(checks)), basePoint)
-	keyCoefficients := make([]scalar.Scalar, 1+len(checks))
-	termIndexes := make(map[PublicKey]int, len(checks))
-	commitments, coefficients := make([]curve.EdwardsPoint, len(checks)), make([]scalar.Scalar, len(checks))
-	random := make([]byte, coefficientSize*len(checks))
+	keyTerms := append(memory.keyTerms[:0], basePoint)
+	keyCoefficients, termIndexes := memory.keyCoefficients.values, memory.termIndexes
+	commitments, coefficients, random := memory.commitments.values, memory.coefficients.values, memory.random
 	rand.Read(random)
 	for i := range checks {
 		check, z := &checks[i], &coefficients[i]
@@ -67,7 +67,7 @@ func VerifyAll(checks []SignatureCheck) bool {
 		keyCoefficients[index].Add(&keyCoefficients[index], h.Mul(&h, z))
 	}
 	return len(checks) > 0 && curve.NewEdwardsPoint().ExpandedMultiscalarMulVartime(
-		listPointers(keyCoefficients[:len(keyTerms)]), keyTerms, listPointers(coefficients), listPointers(commitments)).IsSmallOrder()
+		memory.keyCoefficients.pointers[:len(keyTerms)], keyTerms, memory.coefficients.pointers, memory.commitments.pointers).IsSmallOrder()
 }
 
 // hashChallenge returns SHA-512(R || A || message).
@@ -93,12 +93,4 @@ func decompressKey(key *PublicKey) *curve.ExpandedEdwardsPoint {
 		keyPoints.Put(compressed, expanded)
 	}
 	return expanded
-}
-
-func listPointers[T any](values []T) []*T {
-	pointers := make([]*T, len(values))
-	for i := range values {
-		pointers[i] = &values[i]
-	}
-	return pointers
 }

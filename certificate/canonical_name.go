@@ -19,9 +19,11 @@ func ValidateCanonicalResource(name string) error { return validateSegments("res
 func ValidateCanonicalName(subject, name string) error { return validateSegments(subject, name, "/") }
 
 func validateSegments(subject, name, separator string) error {
-	for _, character := range name {
-		if codec.IsInvisible(character) {
-			return fmt.Errorf("%s %+q has the invisible character %U", subject, name, character)
+	if !codec.IsPrintableASCII(name) {
+		for _, character := range name {
+			if codec.IsInvisible(character) {
+				return fmt.Errorf("%s %+q has the invisible character %U", subject, name, character)
+			}
 		}
 	}
 	for segment := range strings.SplitSeq(name, separator) {

@@ -182,11 +182,7 @@ func decodeValue(tag byte, contents string) any {
 	case tagFalse, tagTrue:
 		return tag == tagTrue
 	case tagInteger:
-		var integer int64
-		for i := range len(contents) {
-			integer = integer<<8 | int64(contents[i])
-		}
-		return integer
+		return decodeInteger(contents)
 	case tagString:
 		return contents
 	case tagRecord:
@@ -199,6 +195,8 @@ func decodeValue(tag byte, contents string) any {
 	}
 	return items
 }
+
+func decodeInteger(contents string) int64 { return int64(bigEndian.Uint64([]byte(contents))) }
 
 // All iterates over the fields in the order of their names.
 func (c Context) All() iter.Seq2[string, any] {
@@ -215,21 +213,58 @@ func (c Context) All() iter.Seq2[string, any] {
 
 // Get returns the value of one field, without decoding the others.
 func (c Context) Get(fieldName string) (value any, found bool) {
+	field, found := c.FindField(fieldName)
+	if !found {
+		return nil, false
+	}
+	return decodeValue(field.tag, field.contents), true
+}
+
+// ContextField is the undecoded value of a field. Each of its methods reports false for a value of another type.
+type ContextField struct {
+	tag      byte
+	contents string
+}
+
+// FindField is Get without an allocation.
+func (c Context) FindField(fieldName string) (field ContextField, found bool) {
 	for encoded := c.encoded; encoded != ""; {
 		name, tag, contents, rest, _ := cutField(encoded)
 		if name == fieldName {
-			return decodeValue(tag, contents), true
+			return ContextField{tag, contents}, true
 		}
 		encoded = rest
 	}
-	return nil, false
+	return field, false
+}
+
+// AsBool returns a Boolean value.
+func (f ContextField) AsBool() (value, ok bool) { return f.tag == tagTrue, f.tag <= tagTrue }
+
+// AsInteger returns an integer value.
+func (f ContextField) AsInteger() (value int64, ok bool) {
+	if f.tag != tagInteger {
+		return 0, false
+	}
+	return decodeInteger(f.contents), true
+}
+
+// AsString returns a string value.
+func (f ContextField) AsString() (value string, ok bool) {
+	if f.tag != tagString {
+		return "", false
+	}
+	return f.contents, true
 }
 
 // IsFlat reports whether c has no list, no record, and no string of over maxStringSize bytes.
-func (c Context) IsFlat(maxStringSize int) bool {
-	for encoded := c.encoded; encoded != ""; {
+func (c Context) IsFlat(maxStringSize int) bool { return c.IsFlatWithin(math.MaxInt, maxStringSize) }
+
+// IsFlatWithin is IsFlat, and also false if c has more than maxFieldCount fields.
+func (c Context) IsFlatWithin(maxFieldCount, maxStringSize int) bool {
+	for encoded, fieldCount := c.encoded, 1; encoded != ""; fieldCount++ {
 		_, tag, contents, rest, _ := cutField(encoded)
-		if tag > tagString || tag == tagString && len(contents) > maxStringSize {
+		if fieldCount > maxFieldCount || tag > tagString || tag == tagString && len(contents) > maxStringSize {
 			return false
 		}
 		encoded = rest
@@ -265,13 +300,12 @@ func (c Context) String() string { return string(c.AppendJSON(nil)) }
 func (c *Context) Write(builder *cryptobyte.Builder) { codec.AddBytes16(builder, []byte(c.encoded)) }
 
 // Read is the inverse of Write.
-func (c *Context) Read(input *cryptobyte.String) bool {
-	return readString16(input, &c.encoded) && areFieldsCanonical(c.encoded, 1)
+func (c *Context) Read(input *cryptobyte.String) bool { return c.readFrom(input, codec.StringReader{}) }
+
+func (c *Context) readFrom(input *cryptobyte.String, text codec.StringReader) bool {
+	return text.ReadString16(input, &c.encoded) && areFieldsCanonical(c.encoded, 1)
 }
 
 func readString16(input *cryptobyte.String, out *string) bool {
-	var value []byte
-	ok := codec.ReadBytes16(input, &value)
-	*out = string(value)
-	return ok
+	return codec.StringReader{}.ReadString16(input, out)
 }

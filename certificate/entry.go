@@ -52,6 +52,14 @@ const (
 
 var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement", "inheritance"}
 
+// entryFormatNames has, by kind, the term for an entry in a parsing error.
+var entryFormatNames = func() (names []string) {
+	for _, name := range entryKindNames {
+		names = append(names, name+" entry")
+	}
+	return names
+}()
+
 func (k EntryKind) String() string { return formatEnum(entryKindNames, k) }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -160,7 +168,7 @@ func ParseEntry(data []byte) (*Entry, error) {
 		return nil, err
 	}
 	entry := &Entry{Kind: summary.Kind, Time: summary.Time}
-	if err := codec.Parse(entry.Kind.String()+" entry", data, entry.read); err != nil {
+	if err := codec.Parse(entryFormatNames[entry.Kind], data, entry.read); err != nil {
 		return nil, err
 	}
 	if !entry.Kind.HasRequest() {

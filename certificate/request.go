@@ -16,6 +16,9 @@ const (
 	requestDomain       = "bulwark/request/v1\x00"
 	requestDigestDomain = "bulwark/request-digest/v1\x00"
 
+	// maxSharedTextSize bounds the allocation that the strings of a parsed action share, and that any one of them keeps alive.
+	maxSharedTextSize = 320
+
 	flagUrgent     = 1 << 0
 	flagBreakGlass = 1 << 1
 	flagNotBefore  = 1 << 2
@@ -123,7 +126,7 @@ func (r *Request) Key() RequestKey { return NewRequestKey(r.Principal, r.ID) }
 func (r *Request) Digest() Hash {
 	content := *r
 	content.KeyID, content.Certificate = 0, nil
-	return hashWithDomain(requestDigestDomain, codec.Encode(content.estimateSize(), content.writeUnsigned))
+	return codec.EncodeTemporary(content.writeUnsigned, func(encoded []byte) Hash { return hashWithDomain(requestDigestDomain, encoded) })
 }
 
 // AsTarget returns the value with which other requests cite r.
@@ -157,12 +160,22 @@ func (r *Request) Sign(councilID Hash, signer RequestSigner) error {
 // SigningBytes returns the message that the principal signs. r must be valid,
 // with its KeyID set.
 func (r *Request) SigningBytes(councilID Hash) []byte {
-	return slices.Concat([]byte(requestDomain), councilID[:], codec.Encode(r.estimateSize(), r.writeUnsigned))
+	return codec.EncodeTemporary(r.writeUnsigned, func(unsigned []byte) []byte { return appendSigningBytes(nil, councilID, unsigned) })
 }
 
 // RequestSigningBytes is SigningBytes for a request that ParseRequest accepts, and that has no Assertion.
 func RequestSigningBytes(councilID Hash, encoded []byte) []byte {
-	return slices.Concat([]byte(requestDomain), councilID[:], encoded[:len(encoded)-len(Signature{})])
+	return AppendRequestSigningBytes(nil, councilID, encoded)
+}
+
+// AppendRequestSigningBytes appends the result of RequestSigningBytes to out.
+func AppendRequestSigningBytes(out []byte, councilID Hash, encoded []byte) []byte {
+	return appendSigningBytes(out, councilID, encoded[:len(encoded)-len(Signature{})])
+}
+
+func appendSigningBytes(out []byte, councilID Hash, unsigned []byte) []byte {
+	out = slices.Grow(out, len(requestDomain)+len(councilID)+len(unsigned))
+	return append(append(append(out, requestDomain...), councilID[:]...), unsigned...)
 }
 
 // Encode returns the canonical encoding. r must be valid.
@@ -273,11 +286,18 @@ func (r *Request) UnmarshalBinary(data []byte) error {
 
 func (r *Request) read(input *cryptobyte.String) bool {
 	var version, flags uint8
-	ok := input.ReadUint8(&version) && codec.ReadByte(input, &r.Kind) && input.CopyBytes(r.ID[:]) && codec.ReadString8(input, &r.Principal) &&
+	if !input.ReadUint8(&version) || !codec.ReadByte(input, &r.Kind) || !input.CopyBytes(r.ID[:]) {
+		return false
+	}
+	var text codec.StringReader
+	if textSize := len(*input) - len(r.Signature); r.Kind == RequestAction && textSize > 0 && textSize <= maxSharedTextSize {
+		text = codec.NewStringReader(*input, textSize)
+	}
+	ok := text.ReadString8(input, &r.Principal) &&
 		input.ReadUint32((*uint32)(&r.KeyID)) && input.ReadUint8(&flags) && flags <= flagUrgent|flagBreakGlass|flagNotBefore &&
-		readString16(input, &r.Justification)
+		text.ReadString16(input, &r.Justification)
 	r.Urgent, r.BreakGlass = flags&flagUrgent != 0, flags&flagBreakGlass != 0
-	return ok && r.readBody(input, version == fleetRequestVersion) && r.getVersion() == version &&
+	return ok && r.readBody(input, text, version == fleetRequestVersion) && r.getVersion() == version &&
 		(flags&flagNotBefore == 0 || codec.ReadInt64(input, &r.NotBefore) && r.NotBefore != 0) && r.readSignature(input)
 }
 
@@ -292,7 +312,7 @@ func (r *Request) readSignature(input *cryptobyte.String) bool {
 	return input.CopyBytes(r.Signature[:])
 }
 
-func (r *Request) readBody(input *cryptobyte.String, isFleet bool) bool {
+func (r *Request) readBody(input *cryptobyte.String, text codec.StringReader, isFleet bool) bool {
 	if r.Kind.HasTarget() {
 		ok := codec.ReadString8(input, &r.Target.Principal) && input.CopyBytes(r.Target.ID[:]) && input.CopyBytes(r.Target.Digest[:])
 		if !ok {
@@ -301,8 +321,8 @@ func (r *Request) readBody(input *cryptobyte.String, isFleet bool) bool {
 	}
 	switch r.Kind {
 	case RequestAction:
-		return input.ReadUint32(&r.ValiditySeconds) && codec.ReadString8(input, &r.Action) &&
-			(isFleet && r.Resources.read(input) || !isFleet && codec.ReadString8(input, &r.Resource)) && r.Context.Read(input)
+		return input.ReadUint32(&r.ValiditySeconds) && text.ReadString8(input, &r.Action) &&
+			(isFleet && r.Resources.read(input) || !isFleet && text.ReadString8(input, &r.Resource)) && r.Context.readFrom(input, text)
 	case RequestReview:
 		return codec.ReadBool(input, &r.Approve)
 	case RequestCancel, RequestAcknowledge:

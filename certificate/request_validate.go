@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // Size limits of requests, in bytes.
@@ -42,7 +44,7 @@ func ValidateResource(name string) error { return validateLabel("resource", name
 // validateLabel relies on the set of control characters, U+0000 to U+001F and
 // U+007F to U+009F, being the same in every Unicode version.
 func validateLabel(subject, label string, maxSize int) error {
-	if label == "" || len(label) > maxSize || !utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl) {
+	if label == "" || len(label) > maxSize || !codec.IsPrintableASCII(label) && (!utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl)) {
 		return fmt.Errorf("%s %.80q must be 1 to %d bytes of UTF-8 without control characters", subject, label, maxSize)
 	}
 	return nil

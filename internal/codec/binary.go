@@ -2,6 +2,7 @@ package codec
 
 import (
 	"fmt"
+	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -12,6 +13,29 @@ func Encode(sizeHint int, write func(*cryptobyte.Builder)) []byte {
 	builder := cryptobyte.NewBuilder(make([]byte, 0, sizeHint))
 	write(builder)
 	return builder.BytesOrPanic()
+}
+
+// maxScratchSize bounds a buffer that EncodeTemporary keeps for reuse.
+const maxScratchSize = 1 << 20
+
+type scratchEncoder struct {
+	builder cryptobyte.Builder
+	buffer  []byte
+}
+
+var scratchEncoders = sync.Pool{New: func() any { return new(scratchEncoder) }}
+
+// EncodeTemporary passes the result of Encode to use, which must not retain it. It reuses the memory of earlier calls.
+func EncodeTemporary[T any](write func(*cryptobyte.Builder), use func(encoded []byte) T) T {
+	scratch, _ := scratchEncoders.Get().(*scratchEncoder)
+	scratch.builder = *cryptobyte.NewBuilder(scratch.buffer[:0])
+	write(&scratch.builder)
+	scratch.buffer = scratch.builder.BytesOrPanic()
+	result := use(scratch.buffer)
+	if cap(scratch.buffer) <= maxScratchSize {
+		scratchEncoders.Put(scratch)
+	}
+	return result
 }
 
 // Parse runs read on data and requires it to consume every byte. The error
@@ -62,15 +86,17 @@ func ReadInt64[T ~int64](input *cryptobyte.String, out *T) bool {
 
 // AddString8 writes a string of at most 255 bytes behind its length.
 func AddString8(builder *cryptobyte.Builder, value string) {
-	builder.AddUint8LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(value)) })
+	if len(value) > 0xff {
+		builder.SetError(fmt.Errorf("codec: %d bytes exceed an 8-bit length prefix", len(value)))
+		return
+	}
+	builder.AddUint8(uint8(len(value)))
+	builder.AddBytes([]byte(value))
 }
 
 // ReadString8 reads what AddString8 wrote.
 func ReadString8(input *cryptobyte.String, out *string) bool {
-	var value cryptobyte.String
-	ok := input.ReadUint8LengthPrefixed(&value)
-	*out = string(value)
-	return ok
+	return StringReader{}.ReadString8(input, out)
 }
 
 // AddBytes16 writes at most 65,535 bytes behind their length.

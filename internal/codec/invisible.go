@@ -21,3 +21,13 @@ func IsInvisible(character rune) bool {
 	}
 	return false
 }
+
+// IsPrintableASCII reports whether every byte of text is from 0x20 to 0x7e. No such character is invisible or a control character.
+func IsPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
+}
