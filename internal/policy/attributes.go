@@ -23,7 +23,9 @@ type recordKey struct {
 // attributeRecord holds registered attributes in Cedar's form.
 type attributeRecord struct {
 	record types.Record
-	shapes map[types.String]shape
+	// scannable has the registered attributes if they satisfy isScannable, since a lookup in record has more cache misses.
+	scannable certificate.Context
+	shapes    map[types.String]shape
 	// widest bounds all of shapes.
 	widest shape
 	// work bounds building the record, and copying it to add a name or a path.
@@ -76,7 +78,11 @@ func buildRecord(key recordKey) *attributeRecord {
 	if key.isResource {
 		attributes[frozenAttribute] = types.False
 	}
-	return &attributeRecord{record: types.NewRecord(attributes), shapes: shapes, widest: widest, work: total.work}
+	record := &attributeRecord{record: types.NewRecord(attributes), shapes: shapes, widest: widest, work: total.work}
+	if isScannable(key.attributes) {
+		record.scannable = key.attributes
+	}
+	return record
 }
 
 // widenByAttribute returns bound, widened by the shape of the attribute name. Most records need no lookup.

@@ -21,7 +21,7 @@ func (e *evaluation) decideByPredicates() (diagnostic cedar.Diagnostic, isDecide
 			return diagnostic, false
 		}
 	}
-	if !e.loadContextScalars() {
+	if !isScannable(e.request.Context) {
 		return diagnostic, false
 	}
 	e.trueConditions = e.trueConditions[:0]

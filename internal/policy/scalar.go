@@ -5,11 +5,13 @@ import (
 
 	"github.com/cedar-policy/cedar-go/types"
 	"github.com/cedar-policy/cedar-go/x/exp/ast"
+
+	"github.com/bulwark-council/bulwark/certificate"
 )
 
 // This file reads the operands of the predicates in predicate.go, without building Cedar's entities.
 
-// maxScalarFieldCount bounds the search for a field of the context, so that a read stays within nodeWork.
+// maxScalarFieldCount bounds the search for a field, so that a read stays within nodeWork.
 const maxScalarFieldCount = 16
 
 type scalarKind uint8
@@ -46,56 +48,50 @@ func newBooleanScalar(value bool) scalar {
 
 func newStringScalar(text string) scalar { return scalar{kind: scalarString, text: text} }
 
-// newScalar accepts a value of Cedar or of a certificate.Context.
-func newScalar(value any) scalar {
+// newScalar accepts nil.
+func newScalar(value types.Value) scalar {
 	switch value := value.(type) {
-	case bool:
-		return newBooleanScalar(value)
 	case types.Boolean:
 		return newBooleanScalar(bool(value))
-	case int64:
-		return scalar{kind: scalarLong, number: value}
 	case types.Long:
 		return scalar{kind: scalarLong, number: int64(value)}
-	case string:
-		return newStringScalar(value)
 	case types.String:
 		return newStringScalar(string(value))
 	}
 	return scalar{kind: scalarOther}
 }
 
-type scalarField struct {
-	name  string
-	value scalar
+// readFieldScalar scans the encoding of fields.
+func readFieldScalar(fields certificate.Context, name types.String) scalar {
+	field, found := fields.FindField(string(name))
+	if !found {
+		return scalar{kind: scalarMissing}
+	}
+	if text, ok := field.AsString(); ok {
+		return newStringScalar(text)
+	}
+	if number, ok := field.AsInteger(); ok {
+		return scalar{kind: scalarLong, number: number}
+	}
+	if value, ok := field.AsBool(); ok {
+		return newBooleanScalar(value)
+	}
+	return scalar{kind: scalarOther}
 }
 
 // scalarInputs is the part of an evaluation's working memory that operands read.
 type scalarInputs struct {
-	contextScalars []scalarField
 	// resourceRecord is nil until an operand reads a registered attribute of the resource.
 	resourceRecord *attributeRecord
 	// frozen is unknown until an operand reads it.
 	frozen scalar
 }
 
-func (s *scalarInputs) reset() {
-	clear(s.contextScalars)
-	*s = scalarInputs{contextScalars: s.contextScalars[:0]}
-}
+func (s *scalarInputs) reset() { *s = scalarInputs{} }
 
-// loadContextScalars reports whether the context is small and has no list or record.
-func (e *evaluation) loadContextScalars() bool {
-	if !e.request.Context.IsFlat(math.MaxInt) {
-		return false
-	}
-	for name, value := range e.request.Context.All() {
-		if len(e.contextScalars) == maxScalarFieldCount {
-			return false
-		}
-		e.contextScalars = append(e.contextScalars, scalarField{name, newScalar(value)})
-	}
-	return true
+// isScannable reports whether fields is small and has no list or record.
+func isScannable(fields certificate.Context) bool {
+	return fields.IsFlatWithin(maxScalarFieldCount, math.MaxInt)
 }
 
 // operand is a compiled literal or attribute.
@@ -121,7 +117,7 @@ func compileAttribute(access ast.StrOpNode) operand {
 	}
 	switch {
 	case isContext(access.Arg):
-		return func(e *evaluation) scalar { return e.readContextScalar(string(name)) }
+		return func(e *evaluation) scalar { return readFieldScalar(e.request.Context, name) }
 	case isVariable(access.Arg, resourceVariable):
 		return func(e *evaluation) scalar { return e.readResourceScalar(name) }
 	case isCurrentRequest(access.Arg) && (name == breakGlassAttribute || name == resourceCountAttribute || name == approvedActionAttribute):
@@ -169,15 +165,6 @@ func readPrincipalScalar(principal *Principal, name types.String) scalar {
 	return principal.getAttributes().readScalar(name)
 }
 
-func (e *evaluation) readContextScalar(name string) scalar {
-	for i := range e.contextScalars {
-		if field := &e.contextScalars[i]; field.name == name {
-			return field.value
-		}
-	}
-	return scalar{kind: scalarMissing}
-}
-
 func (e *evaluation) readResourceScalar(name types.String) scalar {
 	switch name {
 	case pathAttribute:
@@ -207,6 +194,9 @@ func (e *evaluation) readRequestScalar(name types.String) scalar {
 }
 
 func (a *attributeRecord) readScalar(name types.String) scalar {
+	if !a.scannable.IsZero() {
+		return readFieldScalar(a.scannable, name)
+	}
 	value, found := a.record.Get(name)
 	if !found {
 		return scalar{kind: scalarMissing}
