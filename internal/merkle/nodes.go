@@ -1,6 +1,9 @@
 package merkle
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // A node is the root of a complete subtree. Node (level, index) covers the
 // leaves from index<<level up to (index+1)<<level. Listing the nodes in the
@@ -38,6 +41,9 @@ type Extension struct {
 
 // Reset makes e an extension of base with no entries. It reuses the memory of e, which invalidates its copies.
 func (e *Extension) Reset(base *Frontier) { e.base, e.size, e.nodes = *base, base.size, e.nodes[:0] }
+
+// Grow allocates the nodes for about leafCount more entries.
+func (e *Extension) Grow(leafCount int) { e.nodes = slices.Grow(e.nodes, 2*leafCount) }
 
 // Size returns the number of leaves, including those of the base.
 func (e *Extension) Size() uint64 { return e.size }

@@ -48,10 +48,10 @@ func TestReadFrameDistinguishesEndFromTruncation(t *testing.T) {
 // FuzzReadPayload reaches the columns, which compression hides from FuzzParseFrame.
 func FuzzReadPayload(f *testing.F) {
 	original := readGoldenFrame(f)
-	f.Add(original.encodePayload())
+	f.Add(original.appendPayload(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		frame := *original
-		if frame.readPayload(payload) && frame.VerifyChain() == nil && !bytes.Equal(frame.encodePayload(), original.encodePayload()) {
+		if frame.readPayload(payload) && frame.VerifyChain() == nil && !bytes.Equal(frame.appendPayload(nil), original.appendPayload(nil)) {
 			t.Fatal("an altered payload passed verification")
 		}
 	})

@@ -80,7 +80,10 @@ func (b *FrameBuilder) appendBlock(block *certificate.Block) error {
 		closed := b.Open
 		closed.updateIndex()
 		b.Closed = append(b.Closed, &closed)
-		b.Open = Frame{Parent: closed.Last, Frontier: closed.Tree.Frontier()}
+		// Consecutive frames have about the same number of entries.
+		capacity := min(len(closed.Entries)+len(closed.Entries)/4, 2<<b.Layout.FrameBits)
+		b.Open = Frame{Parent: closed.Last, Frontier: closed.Tree.Frontier(), Entries: make([][]byte, 0, capacity), Fingerprints: make([]uint32, 0, capacity)}
+		b.Open.Tree.Grow(capacity)
 	}
 	b.Open.AppendBlock(block)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/crypto/cryptobyte"
@@ -32,10 +33,19 @@ const (
 	maxLogSize = 1 << 60
 )
 
+// encodeBuffers is the working memory of Frame.Encode.
+type encodeBuffers struct{ payload, compressed []byte }
+
+var encodeBufferPool = sync.Pool{New: func() any { return new(encodeBuffers) }}
+
 // Encode returns the stored form of f. Only Entries may have been modified
 // since f was parsed, and not in number.
 func (f *Frame) Encode() []byte {
-	compressed := s2.EncodeSnappy(nil, f.encodePayload())
+	buffers, _ := encodeBufferPool.Get().(*encodeBuffers)
+	defer encodeBufferPool.Put(buffers)
+	buffers.payload = f.appendPayload(buffers.payload[:0])
+	buffers.compressed = resizeSlice(buffers.compressed, s2.MaxEncodedLen(len(buffers.payload)))
+	compressed := s2.EncodeSnappy(buffers.compressed, buffers.payload)
 	return EncodeRecord(FrameMagic, len(compressed)+4096, func(builder *cryptobyte.Builder) {
 		f.Parent.Write(builder)
 		codec.AddHashes(builder, f.Frontier.Hashes())
@@ -48,9 +58,9 @@ func (f *Frame) Encode() []byte {
 	})
 }
 
-// encodePayload stores each field as a column, which compresses better than rows.
-func (f *Frame) encodePayload() []byte {
-	payload := make([]byte, 0, f.entryBytes+3*len(f.Entries)+8*len(f.blocks))
+// appendPayload stores each field as a column, which compresses better than rows.
+func (f *Frame) appendPayload(payload []byte) []byte {
+	payload = slices.Grow(payload, f.entryBytes+3*len(f.Entries)+8*len(f.blocks))
 	for _, block := range f.blocks {
 		payload = append(payload, byte(block.proposer))
 	}
