@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -73,18 +72,28 @@ func (r record) getSigned() certificate.SignedStatement {
 	return certificate.SignedStatement{Statement: r.statement, Signer: held.signer, Signature: held.value}
 }
 
-// commitKey orders commit votes by signer and rank.
+// commitKey orders commit votes by signer and rank. It holds no pointer, so a comparison reads no
+// group, and the garbage collector does not scan the leaves of the tree.
 type commitKey struct {
-	signer certificate.MemberID
-	record record
+	rank certificate.Rank
+	// sequence is that of the vote's group, and index its position there.
+	sequence uint64
+	index    int32
+	signer   certificate.MemberID
+}
+
+func (r record) getCommitKey() commitKey {
+	return commitKey{r.statement.Rank(), r.sequence, int32(r.index), r.getSignature().signer}
 }
 
 func isCommitBefore(a, b commitKey) bool {
 	if a.signer != b.signer {
 		return a.signer < b.signer
 	}
-	return cmp.Or(a.record.statement.Rank().Compare(b.record.statement.Rank()),
-		cmp.Compare(a.record.sequence, b.record.sequence), cmp.Compare(a.record.index, b.record.index)) < 0
+	if a.rank != b.rank {
+		return a.rank.Compare(b.rank) < 0
+	}
+	return a.sequence < b.sequence || a.sequence == b.sequence && a.index < b.index
 }
 
 // store retains signed statements for the retention period, and the latest unsettled ones beyond it. It verifies nothing.
@@ -95,6 +104,8 @@ type store struct {
 	viewChanges  []record
 	commits      *btree.BTreeG[commitKey]
 	lastSequence uint64
+	// These hold, by signer, the paths in commits of the last insertion and the last deletion, which the next ones mostly share.
+	newestHints, oldestHints [certificate.MaxMemberCount]btree.PathHint
 	// archives holds, by source and oldest first, the unsettled records that are older than retention.
 	archives [certificate.MaxMemberCount][]record
 }
@@ -123,9 +134,12 @@ func (s *store) findInSlot(now time.Duration, statement *certificate.SignedState
 // above the reported lock and is from an earlier view.
 func (s *store) findHiddenCommit(viewChange record) (hidden record, found bool) {
 	signer, statement := viewChange.getSignature().signer, &viewChange.statement
-	upperBound := record{group: &group{statement: certificate.Statement{Epoch: statement.Epoch, View: statement.View}}}
-	s.commits.Descend(commitKey{signer, upperBound}, func(key commitKey) bool {
-		hidden, found = key.record, key.signer == signer && certificate.Conflicts(&key.record.statement, statement)
+	upperBound := commitKey{signer: signer, rank: certificate.Rank{Epoch: statement.Epoch, View: statement.View}}
+	s.commits.Descend(upperBound, func(key commitKey) bool {
+		// A group stays in its slot until all its records are discarded.
+		groups := s.slots[slot{certificate.KindCommit, key.rank}]
+		hidden = record{groups[slices.IndexFunc(groups, func(candidate *group) bool { return candidate.sequence == key.sequence })], int(key.index)}
+		found = key.signer == signer && certificate.Conflicts(&hidden.statement, statement)
 		return false
 	})
 	return hidden, found
@@ -147,7 +161,7 @@ func (s *store) add(now time.Duration, source certificate.MemberID, statement *c
 	added.signatures = append(added.signatures, signature{value: statement.Signature, signer: statement.Signer, source: source})
 	switch statement.Kind {
 	case certificate.KindCommit:
-		s.commits.Set(commitKey{statement.Signer, added})
+		s.commits.SetHint(added.getCommitKey(), &s.newestHints[statement.Signer])
 	case certificate.KindViewChange:
 		s.viewChanges = append(s.viewChanges, added)
 	default:
@@ -163,7 +177,7 @@ func (s *store) discard(discarded record) {
 	}
 	held.isDiscarded = true
 	if discarded.statement.Kind == certificate.KindCommit {
-		s.commits.Delete(commitKey{held.signer, discarded})
+		s.commits.DeleteHint(discarded.getCommitKey(), &s.oldestHints[held.signer])
 	}
 	if slices.ContainsFunc(discarded.signatures, func(other signature) bool { return !other.isDiscarded }) {
 		return
