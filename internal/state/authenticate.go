@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -78,15 +79,22 @@ func (d *Directory) authenticateAll(inputs []*Input) (unverified []*Input) {
 	if d.verifyAll == nil {
 		return inputs
 	}
-	checks, batched := make([]certificate.SignatureCheck, 0, len(inputs)), make([]*Input, 0, len(inputs))
+	batch, _ := signatureBatchPool.Get().(*signatureBatch)
+	defer signatureBatchPool.Put(batch)
+	batch.checks, batch.messages = batch.checks[:0], batch.messages[:0]
+	batched := make([]*Input, 0, len(inputs))
 	for _, input := range inputs {
-		if check, ok := d.findBatchCheck(input); ok {
-			checks, batched = append(checks, check), append(batched, input)
-		} else {
+		key, ok := d.findBatchKey(input)
+		if !ok {
 			unverified = append(unverified, input)
+			continue
 		}
+		start := len(batch.messages)
+		batch.messages = certificate.AppendRequestSigningBytes(batch.messages, d.councilID, input.encoded)
+		batch.checks = append(batch.checks, certificate.SignatureCheck{Key: key, Message: batch.messages[start:], Signature: input.request.Signature})
+		batched = append(batched, input)
 	}
-	if !d.verifyAll(checks) {
+	if !d.verifyAll(batch.checks) {
 		return inputs
 	}
 	for _, input := range batched {
@@ -95,20 +103,33 @@ func (d *Directory) authenticateAll(inputs []*Input) (unverified []*Input) {
 	return unverified
 }
 
-// findBatchCheck succeeds if one Ed25519 signature is all that input needs verified.
+// signatureBatch is the working memory of authenticateAll.
+type signatureBatch struct {
+	checks   []certificate.SignatureCheck
+	messages []byte
+}
+
+var signatureBatchPool = sync.Pool{New: func() any { return new(signatureBatch) }}
+
+// findBatchCheck is findBatchKey with the message and the signature.
 func (d *Directory) findBatchCheck(input *Input) (check certificate.SignatureCheck, ok bool) {
-	if input.Request() == nil || d.needsQC(input) || input.evidence != nil || input.request.Assertion != nil || input.isAuthentic.Load() {
-		return check, false
-	}
-	_, key, err := d.findSigner(&input.request)
-	if err != nil || d.checkRequestNames(&input.request) != nil {
-		return check, false
-	}
-	check.Key, ok = key.PublicKey.Ed25519()
+	check.Key, ok = d.findBatchKey(input)
 	if ok {
 		check.Message, check.Signature = certificate.RequestSigningBytes(d.councilID, input.encoded), input.request.Signature
 	}
 	return check, ok
+}
+
+// findBatchKey returns the signer's key if one Ed25519 signature is all that input needs verified.
+func (d *Directory) findBatchKey(input *Input) (_ certificate.PublicKey, ok bool) {
+	if input.Request() == nil || d.needsQC(input) || input.evidence != nil || input.request.Assertion != nil || input.isAuthentic.Load() {
+		return certificate.PublicKey{}, false
+	}
+	_, key, err := d.findSigner(&input.request)
+	if err != nil || d.checkRequestNames(&input.request) != nil {
+		return certificate.PublicKey{}, false
+	}
+	return key.PublicKey.Ed25519()
 }
 
 // authenticateCommitted is authenticateInput for a Directory of committed state.

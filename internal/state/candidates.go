@@ -96,11 +96,17 @@ func (v *Verification) IsEmpty() bool { return len(v.Groups)+len(v.ChangeSets) =
 // fills caches, so no block depends on whether or when it ran. It is safe for concurrent use.
 func (m *Machine) Verify(work *Verification) {
 	directory := m.Directory()
-	groups := make([][]*Input, len(work.Groups))
+	groups, inputs := make([][]*Input, len(work.Groups)), slices.Concat(work.Groups...)[:0]
 	for i, group := range work.Groups {
-		groups[i] = slices.DeleteFunc(slices.Clone(group), m.needsNoVerification)
+		start := len(inputs)
+		for _, input := range group {
+			if !m.needsNoVerification(input) {
+				inputs = append(inputs, input)
+			}
+		}
+		groups[i] = inputs[start:]
 	}
-	directory.authenticateAll(slices.Concat(groups...))
+	directory.authenticateAll(inputs)
 	for i, group := range groups {
 		for size := minChunkSize; len(group) > 0; size = min(2*size, maxChunkSize) {
 			chunk := group[:min(size, len(group))]

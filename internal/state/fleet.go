@@ -18,10 +18,12 @@ var fleetApprovalBudget = budget{principalCount: 1024, principalSize: 4 << 20, t
 // fleetApproval stays in the state until it expires, so that each of its uses
 // is a small request that carries no certificate.
 type fleetApproval struct {
-	index     uint64
-	input     *Input
-	digest    certificate.Hash
-	resources []string // sorted
+	index uint64
+	input *Input
+	// storedSize is that of input, which a scan of the principal's fleets then need not read.
+	storedSize int
+	digest     certificate.Hash
+	resources  []string // sorted
 	// reviewers is empty for an approval from before Rules3, whose snapshots lack them.
 	reviewers []string
 	// isLeaseExempt is indexed as resources. It is empty if no resource is exempt, and for an approval from before Rules4.
@@ -132,7 +134,7 @@ func (d *Directory) hasCapacityForFleet(request *certificate.Request) bool {
 	own := usage{count: 1, size: getStoredSize(request, len(request.Encode()))}
 	totalSize := d.fleetSize + own.size
 	for _, found := range d.fleets.scan(request.Principal + " ") {
-		own = usage{own.count + 1, own.size + found.value.input.getStoredSize()}
+		own = usage{own.count + 1, own.size + found.value.storedSize}
 	}
 	return fleetApprovalBudget.admits(own, totalSize, d.isResponderRequest(request))
 }
@@ -177,7 +179,7 @@ func (d *Directory) newFleetApproval(index uint64, request []byte) (*fleetApprov
 		return nil, err
 	}
 	d.fleetSize += input.getStoredSize()
-	return &fleetApproval{index: index, input: input, digest: input.request.Digest(), resources: slices.Collect(input.request.Resources.All())}, nil
+	return &fleetApproval{index: index, input: input, storedSize: input.getStoredSize(), digest: input.request.Digest(), resources: slices.Collect(input.request.Resources.All())}, nil
 }
 
 func (d *Directory) pruneFleets() {
@@ -188,7 +190,7 @@ func (d *Directory) pruneFleets() {
 			return
 		}
 		d.fleets.remove(key)
-		d.fleetSize -= approval.input.getStoredSize()
+		d.fleetSize -= approval.storedSize
 		d.retriableFleetCount -= min(int(approval.attempts), 1)
 	}
 }

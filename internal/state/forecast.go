@@ -1,5 +1,8 @@
 package state
 
+// typicalPrincipalCount is the number of principals in a block of an incident.
+const typicalPrincipalCount = 48
+
 // Forecast guesses which new inputs the next block takes, so that their signatures can be verified before Select asks for them.
 // A wrong guess only costs time. Verifying all of a flood's batches at once would delay every block behind them.
 type Forecast struct {
@@ -21,7 +24,7 @@ func (f *Forecast) HasRoom(input *Input) bool {
 // Add counts an input for which HasRoom holds.
 func (f *Forecast) Add(input *Input) {
 	if f.charges == nil {
-		f.charges = map[string]int{}
+		f.charges = make(map[string]int, typicalPrincipalCount)
 	}
 	charge, before := input.GetMinCost(), f.charges[input.Principal()]
 	base := max(min(charge, baseCharge-before), 0)

@@ -11,7 +11,7 @@ import (
 func TestLookupsFollowTheRegistry(t *testing.T) {
 	d := &Directory{registry: newRegistry(certificate.LatestRules)}
 	for _, kind := range []certificate.ChangeKind{certificate.ChangePutResource, certificate.ChangeDeleteResource} {
-		for i := range 2 * nameCacheSize {
+		for i := range 2 * nameCacheSize * nameSetSize {
 			name := fmt.Sprint("gate/", i)
 			d.FindResource(name)
 			if err := d.registry.applyChange(&certificate.Change{Kind: kind, Name: name}); err != nil {

@@ -55,8 +55,27 @@ func (r *recentApprovals) contains(index uint64, leafHash certificate.Hash) bool
 	if offset := sort.Search(len(r.chunks), func(i int) bool { return r.chunks[i].lastIndex >= index }); offset < len(r.chunks) {
 		rows = r.chunks[offset].rows
 	}
-	offset := sort.Search(len(rows), func(i int) bool { return rows[i].index >= index })
-	return offset < len(rows) && rows[offset].index == index && rows[offset].leafHash == leafHash && r.isLive(&rows[offset])
+	row := findRecentRow(rows, index)
+	return row != nil && row.leafHash == leafHash && r.isLive(row)
+}
+
+// findRecentRow returns the row with index, or nil. Approvals are spread evenly over the log,
+// so a scan from the interpolated offset has fewer cache misses than a binary search.
+func findRecentRow(rows []recentApproval, index uint64) *recentApproval {
+	if len(rows) == 0 || index < rows[0].index || index > rows[len(rows)-1].index {
+		return nil
+	}
+	offset := int((index - rows[0].index) * uint64(len(rows)) / (rows[len(rows)-1].index - rows[0].index + 1))
+	for rows[offset].index < index {
+		offset++
+	}
+	for rows[offset].index > index {
+		offset--
+	}
+	if rows[offset].index != index {
+		return nil
+	}
+	return &rows[offset]
 }
 
 // add needs a higher index than every earlier row's.

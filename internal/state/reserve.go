@@ -53,7 +53,7 @@ func (d *Directory) getRowLimits(shared int) rowLimits {
 
 // needsReservation reports whether a write of key would charge principal for one more row.
 func (t *table[V]) needsReservation(key, principal string, sharedCapacity int) bool {
-	if t.trees == nil {
+	if t.trees == nil || t.hasOnlySharedRows(sharedCapacity-1) {
 		return false
 	}
 	if _, exists := t.trees.byKey.Get(key); exists {
@@ -61,6 +61,11 @@ func (t *table[V]) needsReservation(key, principal string, sharedCapacity int) b
 		return isReserved && owner != principal
 	}
 	return t.countRows()-t.countReservedRows() >= sharedCapacity
+}
+
+// hasOnlySharedRows reports that t has at most maxCount rows, and no reserved one. Such a table needs no lookup to admit a write.
+func (t *table[V]) hasOnlySharedRows(maxCount int) bool {
+	return t.countReservedRows() == 0 && t.countRows() <= maxCount
 }
 
 func (t *table[V]) countReservedRows() int {
@@ -74,6 +79,9 @@ func (t *table[V]) countReservedRows() int {
 func (t *table[V]) hasCapacityFor(principal string, limits rowLimits, keys ...string) bool {
 	if t.trees == nil {
 		return len(keys) <= limits.shared
+	}
+	if t.hasOnlySharedRows(limits.shared - len(keys)) {
+		return true
 	}
 	freeSharedCount, addedCount := limits.shared-(t.countRows()-t.countReservedRows()), 0
 	for _, key := range keys {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"math"
@@ -143,6 +144,8 @@ type principalQueue struct {
 	isReserved   bool
 
 	selected []*Input
+	// firstSelected backs selected while that has one input, as it does for most principals.
+	firstSelected [1]*Input
 	// BuildSelection sets these. nextCharge is that of selected[nextIndex], or 0 if it is not known.
 	nextIndex, nextCharge, orderedCharge int
 }
@@ -167,7 +170,7 @@ func (h queueHeap) Less(i, j int) bool {
 	case a.isReserved != b.isReserved:
 		return a.isReserved
 	case a.head.request.ID != b.head.request.ID:
-		return string(a.head.request.ID[:]) < string(b.head.request.ID[:])
+		return bytes.Compare(a.head.request.ID[:], b.head.request.ID[:]) < 0
 	}
 	return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.source, b.source)) < 0
 }
@@ -200,7 +203,7 @@ func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
 	s := &selector{
 		Selection: &Selection{draft: draft, parent: parent}, machine: m, committed: m.Directory(), base: m.Directory(),
 		isDropped: make([]bool, len(draft.Sources)), isLimited: make([]bool, len(draft.Sources)), skipCounts: make([]skipCount, len(draft.Sources)),
-		isSelected: map[certificate.RequestKey]bool{}, groupIndexes: map[int]int{},
+		groupIndexes: map[int]int{},
 	}
 	if parent != nil {
 		s.base = parent.directory
@@ -226,31 +229,36 @@ func (m *Machine) Select(parent *Layer, draft *Draft) *Selection {
 }
 
 func (s *selector) collectQueues() queueHeap {
-	type owner struct {
-		name   string
-		source int
-	}
-	var queues queueHeap
-	byOwner := map[owner]*principalQueue{}
+	cursors := make([]cursor, 0, s.estimateRunCount())
 	for sourceIndex := range s.draft.Sources {
-		cursors := s.openCursors(sourceIndex)
-		// One allocation serves the source's new queues, and each starts with its cursor in place.
-		newQueues := make([]principalQueue, len(cursors))
-		for i, position := range cursors {
-			key := owner{name: position.run.inputs[position.offset].Principal()}
-			if key.name == "" {
-				key.source = sourceIndex
-			}
-			if queue := byOwner[key]; queue != nil {
-				position.ordinal = len(queue.cursors)
-				queue.cursors = append(queue.cursors, position)
-				continue
-			}
-			queue := &newQueues[i]
-			*queue = principalQueue{name: key.name, source: key.source, cursors: cursors[i : i+1 : i+1]}
-			byOwner[key], queues = queue, append(queues, queue)
+		cursors = s.openCursors(cursors, sourceIndex)
+	}
+	// One allocation serves all the queues, and each starts with its cursor in place.
+	newQueues, queues := make([]principalQueue, len(cursors)), make(queueHeap, 0, len(cursors))
+	byPrincipal, bySource := make(map[string]*principalQueue, len(cursors)), map[int]*principalQueue{}
+	for i, position := range cursors {
+		name := position.getInput().Principal()
+		queue := byPrincipal[name]
+		if name == "" {
+			queue = bySource[position.source]
+		}
+		if queue != nil {
+			position.ordinal = len(queue.cursors)
+			queue.cursors = append(queue.cursors, position)
+			continue
+		}
+		queue = &newQueues[len(queues)]
+		queue.name, queue.cursors, queue.selected = name, cursors[i:i+1:i+1], queue.firstSelected[:0]
+		queues = append(queues, queue)
+		if name == "" {
+			queue.source, bySource[position.source] = position.source, queue
+		} else {
+			byPrincipal[name] = queue
 		}
 	}
+	inputCount := min(len(cursors)+len(cursors)/4, MaxBlockCost)
+	s.queues, s.turns = make([]*principalQueue, 0, len(queues)), make([]*principalQueue, 0, inputCount)
+	s.isSelected = make(map[certificate.RequestKey]bool, inputCount)
 	for _, queue := range queues {
 		heap.Init(&queue.cursors)
 		s.findHead(queue)
@@ -259,9 +267,22 @@ func (s *selector) collectQueues() queueHeap {
 	return queues
 }
 
-// openCursors returns the first runs of a source that have a candidate. The number of runs with a candidate or a counted skip is limited, since a source
+// estimateRunCount counts the runs that no earlier Select has found ordered, up to what a block can take.
+func (s *selector) estimateRunCount() (runCount int) {
+	for _, source := range s.draft.Sources {
+		for _, candidates := range source {
+			if candidates.orderedUpTo == nil {
+				runCount += len(candidates.runs)
+			}
+		}
+	}
+	return min(runCount, MaxBlockCost)
+}
+
+// openCursors appends to cursors the first runs of a source that have a candidate. The number of runs with a candidate or a counted skip is limited, since a source
 // that stays in the cuts could otherwise make every block look at thousands of names that it has invented. Runs with priority have a limit of their own.
-func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
+func (s *selector) openCursors(cursors []cursor, sourceIndex int) []cursor {
+	previousCount := len(cursors)
 	limit := max(minSourceRunCount, sharedRunCount/len(s.draft.Sources))
 	var ordinaryCount, priorityCount int
 	for index, candidates := range s.draft.Sources[sourceIndex] {
@@ -297,7 +318,7 @@ func (s *selector) openCursors(sourceIndex int) (cursors []cursor) {
 		}
 	}
 	// Without a candidate the next block would get no further, so the other runs are no backlog.
-	s.isLimited[sourceIndex] = s.isLimited[sourceIndex] && len(cursors) > 0
+	s.isLimited[sourceIndex] = s.isLimited[sourceIndex] && len(cursors) > previousCount
 	return cursors
 }
 

@@ -37,7 +37,7 @@ type selectionBuilder struct {
 // BuildSelection executes the block of a selection whose Required is empty. An error means that the draft is invalid, or that the
 // state has reached a rules version that this program lacks.
 func (m *Machine) BuildSelection(selection *Selection) (*BuiltBlock, error) {
-	var inputs []*Input
+	inputs := make([]*Input, 0, 1+len(selection.turns))
 	if selection.overdue != nil {
 		inputs = append(inputs, selection.overdue)
 	}

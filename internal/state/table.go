@@ -43,7 +43,11 @@ type row[V any] struct {
 	expiry certificate.Timestamp
 }
 
-const expirySize = 8
+const (
+	expirySize = 8
+	// tableDegree keeps the nodes small, because each block copies the path to every row that it writes.
+	tableDegree = 8
+)
 
 func makeExpiryKey(expiry certificate.Timestamp, key string) string {
 	return string(binary.BigEndian.AppendUint64(make([]byte, 0, expirySize), uint64(expiry))) + key
@@ -57,6 +61,8 @@ func (t *table[V]) ensureOwned() *trees[V] {
 		owned := new(trees[V])
 		if t.trees != nil {
 			*owned = *t.trees
+		} else {
+			owned.byKey, owned.byExpiry = *btree.NewMap[string, row[V]](tableDegree), *btree.NewMap[string, struct{}](tableDegree)
 		}
 		owned.byKey, owned.byExpiry = *owned.byKey.Copy(), *owned.byExpiry.Copy()
 		owned.owners, owned.reservedCounts = *owned.owners.Copy(), *owned.reservedCounts.Copy()

@@ -61,7 +61,8 @@ func (w *window) add(key certificate.RequestKey, idTime certificate.Timestamp, i
 		return true // already expired
 	}
 	if b.offsets == nil {
-		*b = bucket{baseIndex: index, offsets: map[certificate.RequestKey]uint32{}}
+		previous := &w.buckets[(getBucketNumber(idTime)+bucketCount-1)%bucketCount] // it is nearly complete, so the new map seldom grows
+		*b = bucket{baseIndex: index, offsets: make(map[certificate.RequestKey]uint32, len(previous.offsets))}
 	}
 	count := len(b.offsets)
 	b.offsets[key] = uint32(index - b.baseIndex)
