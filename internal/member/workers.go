@@ -1,6 +1,8 @@
 package member
 
 import (
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -30,8 +32,9 @@ func (m *member) startWorkers() {
 	m.inputJobs = make(chan *ordering.Job, ordering.MaxJobCount)
 	m.sealRequests = make(chan sealRequest, certificate.MaxMemberCount)
 	startWorker(m, m.fetchedBlocks, m.preverifyBlock)
+	var runningJobCount atomic.Int32
 	for range inputWorkerCount {
-		startWorker(m, m.inputJobs, m.runJob)
+		startWorker(m, m.inputJobs, func(job *ordering.Job) { m.runJob(job, &runningJobCount) })
 	}
 	startWorker(m, m.sealRequests, m.sendSeal)
 }
@@ -67,9 +70,11 @@ func (m *member) preverifyBlock(block *certificate.Block) {
 	m.reportResult(duration, func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body) })
 }
 
-func (m *member) runJob(job *ordering.Job) {
+func (m *member) runJob(job *ordering.Job, runningCount *atomic.Int32) {
 	startedAt := time.Now()
-	job.Run(m.ledger.Machine)
+	// One core stays free for the consensus goroutine.
+	job.RunInParallel(m.ledger.Machine, (runtime.GOMAXPROCS(0)-1)/int(runningCount.Add(1)))
+	runningCount.Add(-1)
 	m.reportResult(time.Since(startedAt), func(r *replica.Replica, now clock.Reading) { r.FinishJob(now, job) })
 }
 

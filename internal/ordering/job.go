@@ -59,19 +59,23 @@ func (j *Job) GetWork() *state.Verification { return &j.work }
 // GetStartTime returns the monotonic time at which the job was requested.
 func (j *Job) GetStartTime() time.Duration { return j.startedAt }
 
-// Run does the work. It is safe to call on any goroutine, once.
-func (j *Job) Run(machine *state.Machine) {
+// Run does the work on the caller's goroutine. It is safe to call on any goroutine, once.
+func (j *Job) Run(machine *state.Machine) { j.RunInParallel(machine, 1) }
+
+// RunInParallel is Run with up to threadCount - 1 further goroutines, if the job is large.
+func (j *Job) RunInParallel(machine *state.Machine, threadCount int) {
 	if j.Check != nil {
 		j.Check.Run(machine)
 		return
 	}
+	parsed := make([][]*state.Input, len(j.groups))
+	runTasks(len(j.groups), min(threadCount, j.CountParsed()/minThreadInputCount), func(index int) {
+		j.groups[index].candidates, parsed[index] = state.ParseCandidates(j.groups[index].inputs)
+	})
 	for i := range j.groups {
-		group := &j.groups[i]
-		candidates, inputs := state.ParseCandidates(group.inputs)
-		group.candidates = candidates
-		if group.isEager {
+		if group := &j.groups[i]; group.isEager {
 			// A selection reaches no obsolete input, and one copy of a request at most.
-			inputs = slices.DeleteFunc(slices.Clone(inputs), func(input *state.Input) bool {
+			inputs := slices.DeleteFunc(slices.Clone(parsed[i]), func(input *state.Input) bool {
 				if !j.forecast.HasRoom(input) || !j.seenKeys.Add(input.Key()) || machine.Screen(input, j.cut.message.Time) != nil {
 					return true
 				}
@@ -81,7 +85,7 @@ func (j *Job) Run(machine *state.Machine) {
 			group.workIndex, j.work.Groups = len(j.work.Groups), append(j.work.Groups, inputs)
 		}
 	}
-	machine.Verify(&j.work)
+	verifyInParallel(machine, &j.work, threadCount)
 }
 
 // jobState counts the jobs in flight, which may be of earlier views.
@@ -116,17 +120,11 @@ func (o *Orderer) startJob(job *Job) {
 
 // startVerification spreads work over the verification jobs, none of which may be in flight.
 func (o *Orderer) startVerification(work state.Verification) {
-	var second state.Verification
-	inputCount := 0
-	for _, group := range work.Groups {
-		inputCount += len(group)
+	parts := []state.Verification{work}
+	if countInputs(&work) >= minSplitCount {
+		parts = splitVerification(&work, maxKindJobCount)
 	}
-	for i := 0; i < len(work.Groups) && inputCount >= minSplitCount; i++ {
-		group := work.Groups[i]
-		half := (len(group) + i%2) / 2
-		work.Groups[i], second.Groups = group[:half], append(second.Groups, group[half:])
-	}
-	for _, part := range [...]state.Verification{work, second} {
+	for _, part := range parts {
 		if !part.IsEmpty() {
 			o.startJob(&Job{work: part})
 		}

@@ -80,6 +80,8 @@ type Verification struct {
 	Groups [][]*Input
 	// ChangeSets are the inputs whose change sets to check.
 	ChangeSets []*Input
+	// PartCount, unless it is 0, is the number of Verifications that share the limit on estimates.
+	PartCount int
 
 	// Verify sets the remaining fields. ForgedGroups has the index of each group with an invalid signature.
 	ForgedGroups []int
@@ -147,7 +149,7 @@ func (d *Directory) verifyChunk(inputs []*Input, work *Verification) (isValid bo
 	}
 	for _, input := range inputs {
 		cost := input.GetMinCost()
-		if input.isAuthentic.Load() && work.Cost < 2*MaxBlockCost {
+		if input.isAuthentic.Load() && work.Cost*max(work.PartCount, 1) < 2*MaxBlockCost {
 			metering, _ := d.meterEstimate(input) // the builder handles the error
 			cost = metering.cost
 			d.preevaluate(input)
