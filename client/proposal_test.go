@@ -189,3 +189,26 @@ func TestSelfSignedProposalThatDisablesAForbidIsNotAdmitted(t *testing.T) {
 		require.Equal(t, "the outcome of a denial", require.Value(submitSelfSigned(t, c, "admin-1", review)).Entry.Decision.Outcome, certificate.OutcomeAccepted)
 	})
 }
+
+func TestFaultyMemberCannotHaveAnUncheckedProposalApproved(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		council.Govern(newResourceChange("breaker/clinic", `{"critical": true}`))
+		c, reviewer := council.Connect(client.Options{}), apitest.NewSigner("admin-1")
+		orderUnchecked := func(signer client.Signer, request certificate.Request) (*certificate.Request, error) {
+			signed := require.Value(c.Sign(signer, request))
+			err := council.Enqueue(require.Value(state.NewRequestInput(signed.Encode())))
+			time.Sleep(time.Second)
+			return signed, err
+		}
+		proposal := require.Value(orderUnchecked(apitest.NewSigner("admin-0"), newProposal(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: mismatchedPolicy})))
+		pending := require.Value(c.Get(apitest.NewContext(t), reviewer, "admin-0", proposal.ID))
+		council.StartCheck(pending.Index)
+		require.Equal(t, "the log size after the false statement", council.LogSize(), pending.Index+2)
+
+		approval, err := orderUnchecked(reviewer, certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true})
+		require.Equal(t, "whether the approval is invalid", errors.Is(err, state.ErrUncheckedProposal), true)
+		_, err = c.SubmitSigned(apitest.NewContext(t), approval)
+		require.Equal(t, "whether the error names the problem", strings.Contains(fmt.Sprint(err), "a restriction would stop applying"), true)
+		require.Equal(t, "whether the proposal is pending", require.Value(c.Get(apitest.NewContext(t), reviewer, "admin-0", proposal.ID)).IsPending(), true)
+	})
+}

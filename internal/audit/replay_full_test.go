@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/statetest"
 )
 
 const (
@@ -68,7 +69,7 @@ func (l *decidedLog) decideRequests(principal string, requests ...*certificate.R
 		require.NoError(l.t, request.Sign(l.Council.ID(), signer))
 		inputs = append(inputs, require.Value(state.NewRequestInput(request.Encode())))
 	}
-	return l.decideInputs(inputs)
+	return l.decideInputs(statetest.PrependChecks(l.Chain, l.machine.Directory(), inputs))
 }
 
 func (l *decidedLog) decideInputs(inputs []*state.Input) certificate.Decision {

@@ -9,6 +9,6 @@ func (m *member) submitDiscontinuity() {
 	directory := m.ledger.Machine.Directory()
 	if statement, isDue := directory.FindDueDiscontinuity(m.self, logSize); isDue {
 		m.logger.Warn("reporting an outage of unknown length in a log that was ahead of the clock; earlier approvals end if enough members do", "log_size", logSize)
-		m.submitStatement(directory, statement)
+		m.SubmitStatement(directory, statement)
 	}
 }

@@ -43,7 +43,7 @@ func (m *member) submitLogVerification() error {
 		}
 	}
 	if directory := m.ledger.Machine.Directory(); directory.Membership().Hash() == membership.Hash() {
-		m.submitStatement(directory, directory.MakeLogVerification(m.self, isWhole))
+		m.SubmitStatement(directory, directory.MakeLogVerification(m.self, isWhole))
 	}
 	return nil
 }

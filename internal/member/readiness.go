@@ -16,13 +16,13 @@ func (m *member) submitReadiness() error {
 	directory := m.ledger.Machine.Directory()
 	statement, isDue := directory.FindDueReadiness(m.self)
 	if isDue {
-		m.submitStatement(directory, statement)
+		m.SubmitStatement(directory, statement)
 	}
 	return nil
 }
 
-// submitStatement signs statement with this member's key in directory and submits it once, if the member votes.
-func (m *member) submitStatement(directory *state.Directory, statement certificate.Statement) {
+// SubmitStatement signs statement with this member's key in directory and submits it once, if the member votes.
+func (m *member) SubmitStatement(directory *state.Directory, statement certificate.Statement) {
 	self, isMember := directory.Membership().Find(m.self)
 	if !isMember || m.status.Load().State != replica.StateVoting {
 		return

@@ -21,7 +21,7 @@ func (m *member) startRecheckSearch() {
 		directory := m.ledger.Machine.Directory()
 		submitted := candidate
 		if submitted != nil && directory.IsDecidable(submitted) {
-			m.submitStatement(directory, directory.MakeRecheckStatement(m.self, submitted))
+			m.SubmitStatement(directory, directory.MakeRecheckStatement(m.self, submitted))
 		}
 		candidate = findDecidable(directory, submitted)
 		return nil

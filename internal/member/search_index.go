@@ -28,7 +28,7 @@ func (m *member) updateSearchIndex() error {
 	next, found, err := m.indexer.ComputeNext(m.ctx, certified)
 	if directory := m.ledger.Machine.Directory(); found && len(directory.ListSearchRoots()) == len(certified) {
 		if statement, isDue := directory.FindDueSearchRoot(m.self, next); isDue {
-			m.submitStatement(directory, statement)
+			m.SubmitStatement(directory, statement)
 		}
 	}
 	_, maintenanceErr := m.indexer.Maintain(m.ctx, searchindex.GetEndHeight(certified))

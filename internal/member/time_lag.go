@@ -4,6 +4,6 @@ package member
 func (m *member) submitTimeLag() {
 	times, directory := m.GetTimes(), m.ledger.Machine.Directory()
 	if statement, isDue := directory.FindDueTimeLag(m.self, times.Wall.Sub(times.Council)); isDue {
-		m.submitStatement(directory, statement)
+		m.SubmitStatement(directory, statement)
 	}
 }

@@ -80,7 +80,11 @@ func (s *simulation) createAction(sender principal) *certificate.Request {
 
 // submitChange has one administrator propose change, and another approve it.
 func (s *simulation) submitChange(change certificate.Change, targets []*node) {
-	proposal := s.signRequest(must(certificate.NewGovernanceRequests(certificate.ChangeSet{change}, ""))[0], s.clients.proposer)
+	changes := certificate.ChangeSet{change}
+	if changes.MayDisableRestriction() { // simulated members have no API server, which checks a proposal
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeIgnoreProblems})
+	}
+	proposal := s.signRequest(must(certificate.NewGovernanceRequests(changes, ""))[0], s.clients.proposer)
 	s.submitUntilOrdered(proposal, targets)
 	s.repeat(50*time.Millisecond, func() bool {
 		if !s.isOrdered(proposal) {

@@ -176,7 +176,7 @@ func requireNoSkippedInput(t failer, layer *Layer, inputs []*Input) {
 
 // commitUnchecked commits inputs at h.leader alone, in as many blocks as they need.
 func (h *harness) commitUnchecked(inputs ...*Input) {
-	for len(inputs) > 0 {
+	for inputs = append(h.listChecks(inputs...), inputs...); len(inputs) > 0; {
 		blockContext := h.getNextContext(time.Millisecond)
 		layer, entries := h.leader.Build(nil, blockContext, inputs)
 		requireNoSkippedInput(h.t, layer, inputs)
@@ -189,6 +189,7 @@ func (h *harness) commitUnchecked(inputs ...*Input) {
 // measureBlock reports a voter's time for each unit of the fullest block that
 // inputs give: in all, and on the consensus goroutine.
 func measureBlock(b *testing.B, h *harness, inputs []*Input) {
+	h.commitUnchecked(h.listChecks(inputs...)...)
 	blockContext := h.getNextContext(time.Millisecond)
 	layer, entries := h.leader.Build(nil, blockContext, inputs)
 	requireNoSkippedInput(b, layer, inputs)

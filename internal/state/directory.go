@@ -78,6 +78,8 @@ type Directory struct {
 	// approverScanLength is the number of entries before rules4Index that f + 1 members have scanned.
 	approverScanLength uint64
 	searchRoots        searchRoots
+	// proposalChecks holds, by makeCheckKey, the time of the state in which a member has checked a pending proposal.
+	proposalChecks table[certificate.Timestamp]
 	// recheckStatements holds, by member ID, the time of that member's last recheck statement.
 	recheckStatements table[certificate.Timestamp]
 	// discontinuityReports holds, by member ID, that member's last statement of a time discontinuity.

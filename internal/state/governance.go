@@ -216,7 +216,7 @@ func (e *executor) applyChanges(encoded []byte) error {
 	previous := e.registry
 	e.installRegistry(e.checked)
 	if e.Rules() >= certificate.Rules6 {
-		e.markChanged(listCheckedSubjects(e.checked.changes)...)
+		e.markChanged(append(listCheckedSubjects(e.checked.changes), anyChangeSubject)...)
 	}
 	if !e.checked.onlySuspends {
 		e.scheduleRecheck()

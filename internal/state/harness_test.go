@@ -165,8 +165,36 @@ type result struct {
 	final *result
 }
 
-// commit adds one block, and returns its entries other than snapshot digests.
+// listChecks returns the statements of f + 1 members that the approvals of proposals among inputs need.
+func (h *harness) listChecks(inputs ...*Input) (checks []*Input) {
+	directory := h.leader.Directory()
+	for _, input := range inputs {
+		if pending, isUnchecked := directory.FindUncheckedProposal(&input.request); isUnchecked {
+			for _, member := range directory.Membership().Members()[:directory.Membership().FaultLimit()+1] {
+				statement, _ := directory.FindDueCheck(member.ID, pending.Index)
+				checks = append(checks, NewStatementInput(h.chain.Sign(member.ID, statement)))
+			}
+		}
+	}
+	return checks
+}
+
+// commitChecks adds a block with the result of listChecks, unless that is empty.
+func (h *harness) commitChecks(inputs ...*Input) {
+	h.t.Helper()
+	if checks := h.listChecks(inputs...); len(checks) > 0 {
+		h.commitWithoutChecks(time.Microsecond, checks...)
+	}
+}
+
+// commit adds one block after commitChecks, and returns its entries other than snapshot digests.
 func (h *harness) commit(interval time.Duration, inputs ...*Input) []*result {
+	h.t.Helper()
+	h.commitChecks(inputs...)
+	return h.commitWithoutChecks(interval, inputs...)
+}
+
+func (h *harness) commitWithoutChecks(interval time.Duration, inputs ...*Input) []*result {
 	h.t.Helper()
 	blockContext := h.getNextContext(interval)
 	built, entries := h.leader.Build(nil, blockContext, inputs)
@@ -225,6 +253,7 @@ func (h *harness) requireSameState(machine *Machine) {
 // submitInput commits one input, and requires its entry to have the expected reason.
 func (h *harness) submitInput(input *Input, expected certificate.Reason) *result {
 	h.t.Helper()
+	h.commitChecks(input)
 	if _, err := h.leader.Check(input, h.now()); err != nil {
 		h.t.Fatalf("Check: %v", err)
 	}

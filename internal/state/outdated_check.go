@@ -44,3 +44,10 @@ func (d *Directory) hasOutdatedCheck(pending *Pending) bool {
 	}
 	return false
 }
+
+// markChecksOutdated runs at the switch to Rules6, since no member has checked the approvals that proposals have until then.
+func (e *executor) markChecksOutdated() {
+	for _, part := range checkedParts {
+		e.markChanged(part.subject)
+	}
+}

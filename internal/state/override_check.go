@@ -13,7 +13,7 @@ import (
 
 // From Rules6 a change set is denied if it takes an inherited attribute from a resource, unless it names that attribute in a
 // certificate.ChangeOverrideInherited. A change of an ancestor affects any number of descendants, so the rule ends at a limit
-// of work, and passes what it has not reached. ProposedChanges.Check has no limit, but a faulty member can skip it.
+// of work, and passes what it has not reached. ProposedChanges.Check has no limit, and f + 1 members must have made it.
 
 const (
 	// maxOverrideCheckWork is charged to every change set with a resource. It covers about 500 resources of three segments.

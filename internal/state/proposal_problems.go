@@ -60,7 +60,17 @@ func (d *Directory) FindProposedChanges(request *certificate.Request) (_ Propose
 	if !changes.MayDisableRestriction() {
 		return ProposedChanges{}, false
 	}
-	return ProposedChanges{d, changes, encoded, ProposedChangesKey{weak.Make(d.registry), sha256.Sum256(encoded)}}, true
+	return d.newProposedChanges(changes, encoded), true
+}
+
+// GetPendingChanges returns the change set of the proposal pending.
+func (d *Directory) GetPendingChanges(pending *Pending) ProposedChanges {
+	changes, _ := parseNewChangeSet(pending.Changes, d.Rules()) // Check passes a change set that the rules deny
+	return d.newProposedChanges(changes, pending.Changes)
+}
+
+func (d *Directory) newProposedChanges(changes certificate.ChangeSet, encoded []byte) ProposedChanges {
+	return ProposedChanges{d, changes, encoded, ProposedChangesKey{weak.Make(d.registry), sha256.Sum256(encoded)}}
 }
 
 // Check returns ErrDisablesRestriction for a problem that no waiver in the change set overrules. It can take seconds. It passes

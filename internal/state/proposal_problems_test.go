@@ -45,15 +45,69 @@ func TestProposalWaitsForAnotherApprovalOnceItsCheckIsOutdated(t *testing.T) {
 	}
 }
 
+func (h *harness) signCheck(id certificate.MemberID, proposal *result) *Input {
+	statement, _ := h.leader.Directory().FindDueCheck(id, proposal.index)
+	return NewStatementInput(h.chain.Sign(id, statement))
+}
+
+// requireUnchecked requires that no block can order approval.
+func (h *harness) requireUnchecked(t *testing.T, approval *Input) {
+	t.Helper()
+	_, err := h.leader.Check(approval, h.now())
+	require.Equal(t, "whether the approval awaits checks", errors.Is(err, ErrUncheckedProposal), true)
+	require.Equal(t, "the number of entries", len(h.commitWithoutChecks(blockInterval, approval)), 0)
+}
+
 // A faulty member orders the proposal and its approval without the check at admission.
-func TestProposalThatDisablesARestrictionIsDeniedWithoutAnAdmission(t *testing.T) {
+func TestProposalThatDisablesARestrictionIsNotInstalledWithoutAnAdmission(t *testing.T) {
 	h := newHarness(t, setPolicy(periodPolicy), putPrincipal("eve", "Trainee"))
 	input := h.sign("admin-0", newGovernanceRequest(traineePolicy))
 	require.Equal(t, "whether honest members refuse it", errors.Is(h.checkAtAdmission(input), ErrDisablesRestriction), true)
-	h.commit(blockInterval, h.sign("admin-1", newReview(h.commit(blockInterval, input)[0], true)))
-	var err error
-	if h.leader.Directory().Policy().Text() == traineePolicy.Policy {
-		err = errors.New("the policy is installed")
+	proposal := h.commit(blockInterval, input)[0]
+	approval := h.sign("admin-1", newReview(proposal, true))
+	h.requireUnchecked(t, approval)
+	for range 2 {
+		h.commit(minCheckLifetime, h.signCheck(3, proposal))
+		h.requireUnchecked(t, approval)
 	}
-	require.ExpectFailure(t, "the policy is installed", err)
+	started := h.leader.Directory().ListStartedChecks()
+	require.Equal(t, "the number of started checks", len(started), 1)
+	require.Equal(t, "whether an honest member's check fails", errors.Is(h.leader.Directory().GetPendingChanges(started[0]).Check(), ErrDisablesRestriction), true)
+	require.Equal(t, "the policy", h.leader.Directory().Policy().Text(), periodPolicy)
+	h.review("admin-1", proposal, false, 0) // a denial needs no check
+}
+
+func TestChecksOfAProposalExpireOnlyAfterAnotherChange(t *testing.T) {
+	h := newHarness(t, setPolicy(periodPolicy))
+	proposal := h.submit("admin-0", newGovernanceRequest(traineePolicy), reviewRequired)
+	approval, delayed := h.sign("admin-1", newReview(proposal, true)), h.signCheck(2, proposal)
+	h.commit(blockInterval, h.signCheck(0, proposal), h.signCheck(1, proposal))
+	h.requireRefusal(h.signCheck(3, proposal), ErrObsolete)
+	h.commit(2 * snapshotPeriod)
+	h.commit(2 * snapshotPeriod)
+	require.Equal(t, "whether a snapshot was restored", h.restore() != nil, true)
+	require.Value(h.leader.Check(approval, h.now()))
+
+	h.applyChanges(putPrincipal("eve", "Trainee"))
+	h.requireUnchecked(t, approval)
+	h.requireRefusal(delayed, ErrObsolete)
+	require.Equal(t, "the number of started checks", len(h.leader.Directory().ListStartedChecks()), 0)
+
+	h.applyChanges(newRoleChange("eve", "trainee"))
+	h.commit(blockInterval, h.signCheck(0, proposal), h.signCheck(1, proposal))
+	h.applyChanges(putPrincipal("fay", "engineer"))
+	h.requireReason(h.commitWithoutChecks(blockInterval, approval)[0].final, reviewed)
+	require.Equal(t, "whether checks remain", h.leader.Directory().HasProposalChecks(), false)
+}
+
+func TestProposalFromRules5WaitsForAnotherApproval(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules5, setPolicy(periodPolicy), putPrincipal("admin-3", "admin"))
+	proposal := h.submit("admin-3", newGovernanceRequest(traineePolicy), reviewRequired)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "admin-3")), permitted)
+	h.review("admin-1", proposal, true, 0)
+	h.applyChanges(putPrincipal("eve", "Trainee"))
+	h.switchRules()
+	h.applyChanges(changeKeys(certificate.ChangeResume, "admin-3"))
+	h.commit(recheckInterval)
+	require.Equal(t, "the policy", h.leader.Directory().Policy().Text(), periodPolicy)
 }

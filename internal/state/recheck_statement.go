@@ -45,6 +45,9 @@ func (d *Directory) MakeRecheckStatement(id certificate.MemberID, pending *Pendi
 }
 
 func (d *Directory) checkRecheckStatement(statement *certificate.SignedStatement) error {
+	if isCheckStatement(statement) {
+		return d.checkCheckStatement(statement)
+	}
 	pending, ok := d.pendingByIndex.Get(statement.Height)
 	if !ok || !pending.isAction() || !pending.isRecheckable() || statement.Statement != d.MakeRecheckStatement(statement.Signer, pending) {
 		return fmt.Errorf("%w: member %d cannot ask for a recheck of entry %d", ErrObsolete, statement.Signer, statement.Height)
@@ -56,6 +59,10 @@ func (d *Directory) checkRecheckStatement(statement *certificate.SignedStatement
 }
 
 func (e *executor) applyRecheckStatement(statement *certificate.SignedStatement) {
+	if isCheckStatement(statement) {
+		e.applyCheckStatement(statement)
+		return
+	}
 	// The row never expires, so that no statement becomes valid a second time.
 	e.recheckStatements.put(string([]byte{byte(statement.Signer)}), e.time, math.MaxInt64)
 	if pending, ok := e.pendingByIndex.Get(statement.Height); ok {

@@ -93,6 +93,9 @@ func (e *executor) removePending(request *certificate.Request) *Pending {
 	}
 	e.pending.remove(key)
 	e.pendingByIndex.Delete(found.value.Index)
+	if !found.value.isAction() {
+		e.removeChecks(found.value)
+	}
 	e.pendingSizes[getPendingPool(found.value.Request)] -= found.value.getSize()
 	return found.value
 }

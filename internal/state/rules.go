@@ -110,6 +110,7 @@ func (e *executor) switchRulesIfDue() {
 	e.registry, e.members, e.layer.seals = next, e.members.withReady(), true
 	if e.Rules() == certificate.Rules6 {
 		e.applyTransitions() // a machine that restores this state evaluates the grants under Rules6
+		e.markChecksOutdated()
 	}
 	if e.Rules() == certificate.Rules5 {
 		e.rules5Index = e.logSize

@@ -97,7 +97,7 @@ func (s *selector) checkCandidate(input *Input) (status candidateStatus, isObsol
 		return candidateUnorderable, false
 	}
 	// A refused request stays new, so an origin could list it for every block until it expires.
-	if s.base.checkActivations(input) != nil || s.base.checkApprovalIsProven(input) != nil {
+	if s.base.checkActivations(input) != nil || s.base.checkApprovalIsProven(input) != nil || s.base.checkProposalIsChecked(input) != nil {
 		return candidateUnorderable, false
 	}
 	if request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions {

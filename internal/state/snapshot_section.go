@@ -34,6 +34,7 @@ var snapshotSections = []snapshotSection{
 	openAttemptSection,
 	operationStartSection,
 	overflowAttemptSection,
+	proposalCheckSection,
 	provenApprovalSection,
 	recentApprovalSection,
 	recheckStatementSection,

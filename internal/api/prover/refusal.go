@@ -35,7 +35,7 @@ func ExplainError(err error) *bulwarkv1.Refusal {
 		reason = bulwarkv1.Reason_REASON_REVOKED
 	case errors.Is(err, state.ErrExpired), errors.Is(err, state.ErrIDBeforeActivation):
 		reason = bulwarkv1.Reason_REASON_EXPIRED
-	case errors.Is(err, state.ErrUnprovenApproval), errors.Is(err, replica.ErrNotReady):
+	case errors.Is(err, state.ErrUnprovenApproval), errors.Is(err, state.ErrUncheckedProposal), errors.Is(err, replica.ErrNotReady):
 		reason = bulwarkv1.Reason_REASON_NOT_READY
 	}
 	return bulwarkv1.NewRefusal(reason, "%v", err)

@@ -160,6 +160,9 @@ func (s *Service) addWaiter(conn admission.Connection, next *candidate, isActive
 // ascending order. The store must already hold them. It does not block.
 func (s *Service) Resolve(ordered []state.Ordered, blocks []BlockArrival) {
 	s.waiters.resolve(ordered, blocks)
+	if s.Machine.Directory().HasProposalChecks() {
+		s.proposals.committed.Notify()
+	}
 }
 
 // Refuse reports that a submitted input will not be ordered. It does not block.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/api/listener"
 	"github.com/bulwark-council/bulwark/internal/api/prover"
@@ -21,6 +22,8 @@ type Backend interface {
 	// Submit asks for authenticated inputs to be ordered. The result comes later,
 	// through Service.Resolve or Service.Refuse.
 	Submit([]*state.Input)
+	// SubmitStatement signs statement with the member's key in directory, and asks for it to be ordered. It reports no result.
+	SubmitStatement(directory *state.Directory, statement certificate.Statement)
 	// GetLoad is called for each load report, and must be cheap and current.
 	GetLoad() admission.Load
 }
@@ -70,11 +73,12 @@ func NewService(config Config) *Service {
 	}
 }
 
-// Run expires waits, watches congestion and logs slow requests until ctx ends.
+// Run expires waits, watches congestion, checks proposals and logs slow requests until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	background.Go(func() { s.metrics.stages.runSlowLog(ctx, s.Logger) })
 	background.Go(func() { s.congestion.run(ctx, s.makeLoadReport) })
+	background.Go(func() { s.runProposalChecks(ctx) })
 	s.waiters.runSweeper(ctx)
 	background.Wait()
 }

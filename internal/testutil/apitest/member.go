@@ -95,6 +95,14 @@ func (m *Member) Submit(inputs []*state.Input) {
 	m.forwardInputs(inputs, fault)
 }
 
+// SubmitStatement implements api.Backend.
+func (m *Member) SubmitStatement(_ *state.Directory, statement certificate.Statement) {
+	m.council.mutex.Lock()
+	signed := m.council.chain.Sign(m.ID, statement)
+	m.council.mutex.Unlock()
+	m.Submit([]*state.Input{state.NewStatementInput(signed)})
+}
+
 func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 	for _, input := range inputs {
 		err := fault.Refusal

@@ -67,6 +67,15 @@ func (c *Council) Govern(changes ...certificate.Change) {
 	Submit(c.t, administrators, "admin-1", review, certificate.OutcomeAccepted)
 }
 
+// StartCheck has the last member log a check of the proposal at pendingIndex without making it, and waits for those of the others.
+func (c *Council) StartCheck(pendingIndex uint64) {
+	member, directory := c.Members[len(c.Members)-1], c.machine.Directory()
+	if statement, isDue := directory.FindDueCheck(member.ID, pendingIndex); isDue {
+		member.SubmitStatement(directory, statement)
+		time.Sleep(time.Second)
+	}
+}
+
 // RotateKeys replaces every key of every member, and deletes the old transport keys.
 func (c *Council) RotateKeys() {
 	c.t.Helper()

@@ -20,6 +20,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/statetest"
 	"github.com/bulwark-council/bulwark/keys"
 )
 
@@ -121,7 +122,7 @@ func (h *History) CommitBlockAfter(interval time.Duration, requests ...*certific
 		require.NoError(h.test, err)
 		inputs = append(inputs, input)
 	}
-	h.commitInputs(interval, inputs)
+	h.commitInputs(interval, statetest.PrependChecks(h.Chain, h.Builder.Directory(), inputs))
 }
 
 func (h *History) commitInputs(interval time.Duration, inputs []*state.Input) {

@@ -95,3 +95,20 @@ func (c *Council) SignRequest(principalIndex int, idTime certificate.Timestamp, 
 func (c *Council) NewRejoin(id certificate.MemberID, epoch uint64, nonce certificate.Hash) *state.Input {
 	return state.NewRejoinInput(c.Sign(id, certificate.Statement{Kind: certificate.KindRejoin, Epoch: epoch, Hash: nonce}))
 }
+
+// PrependChecks returns inputs after the statements of f + 1 members that the approvals of proposals among them need in directory.
+func PrependChecks(chain *chaintest.Chain, directory *state.Directory, inputs []*state.Input) []*state.Input {
+	var checks []*state.Input
+	for _, input := range inputs {
+		if input.Request() == nil {
+			continue
+		}
+		if pending, isUnchecked := directory.FindUncheckedProposal(input.Request()); isUnchecked {
+			for _, member := range directory.Membership().Members()[:directory.Membership().FaultLimit()+1] {
+				statement, _ := directory.FindDueCheck(member.ID, pending.Index)
+				checks = append(checks, state.NewStatementInput(chain.Sign(member.ID, statement)))
+			}
+		}
+	}
+	return append(checks, inputs...)
+}
