@@ -147,7 +147,7 @@ type Change struct {
 	IsAttested bool `json:"attested,omitzero"`
 	// Attestation is that proof, for the reviewers and the auditors, who check it with keys.VerifyAttestation. Members ignore it.
 	Attestation []byte `json:"attestation,omitempty"`
-	// Previous names the state that a change replaces, if Kind.ReplacesValue().
+	// Previous names the state that a change replaces, if Kind.ReplacesValue(), or the period of the first key of a ChangeSetKeyPeriod.
 	// It is optional, and needs Rules2.
 	Previous *Previous `json:"previous,omitzero"`
 }
@@ -292,7 +292,7 @@ func (c *Change) read(input *cryptobyte.String) bool {
 	}
 	if tag := c.Kind; tag == previousTag || tag == previousTermsTag {
 		c.Previous = new(Previous)
-		if !c.Previous.read(input, tag) || !codec.ReadByte(input, &c.Kind) || !c.Kind.ReplacesValue() || c.Kind.getPreviousTag() != tag {
+		if !c.Previous.read(input, tag) || !codec.ReadByte(input, &c.Kind) || !c.Kind.allowsPrevious() || c.Kind.getPreviousTag() != tag {
 			return false
 		}
 	}
@@ -350,7 +350,7 @@ func (c *Change) readKeys(input *cryptobyte.String) bool {
 // getRequiredRules returns Rules5 or Rules6 if the releases before that version could not parse c, and otherwise 0.
 func (c *Change) getRequiredRules() RulesVersion {
 	switch {
-	case c.Kind > ChangeSetEnrollmentDelay:
+	case c.Kind > ChangeSetEnrollmentDelay || c.Kind == ChangeSetKeyPeriod && c.Previous != nil:
 		return Rules6
 	case c.Kind > ChangeSetLeaderOrder || slices.ContainsFunc(c.Keys, PrincipalKey.NeedsAssertion):
 		return Rules5

@@ -12,13 +12,13 @@ import (
 // One of these tags starts an encoded change that has a Previous.
 const (
 	previousTag ChangeKind = 0xff
-	// previousTermsTag is for ChangeSetPeriod and ChangeSetGrants.
+	// previousTermsTag is for ChangeSetPeriod, ChangeSetGrants and ChangeSetKeyPeriod.
 	previousTermsTag ChangeKind = 0xfe
 )
 
-// getPreviousTag requires k.ReplacesValue().
+// getPreviousTag requires k.allowsPrevious().
 func (k ChangeKind) getPreviousTag() ChangeKind {
-	if k == ChangeSetPeriod || k == ChangeSetGrants {
+	if k == ChangeSetPeriod || k == ChangeSetGrants || k == ChangeSetKeyPeriod {
 		return previousTermsTag
 	}
 	return previousTag
@@ -35,12 +35,15 @@ func (k ChangeKind) ReplacesValue() bool {
 	return false
 }
 
+// allowsPrevious includes ChangeSetKeyPeriod, which has a Previous only if it keeps a bound of one key's period. That needs Rules6.
+func (k ChangeKind) allowsPrevious() bool { return k.ReplacesValue() || k == ChangeSetKeyPeriod }
+
 // Previous is the value that a change replaces, as it is before the change set.
 // The council denies a governance request whose Previous differs from its state, so the
 // difference between a pending or accepted change and its Previous is certified.
 // Fields that the change's kind does not use are zero.
 type Previous struct {
-	// Exists is false for a principal or a resource that is not registered.
+	// Exists is false for a principal, a key or a resource that is not registered.
 	Exists bool `json:"exists"`
 	// Roles is sorted, without duplicates.
 	Roles      []string `json:"roles,omitempty"`
@@ -61,7 +64,7 @@ func (p *Previous) Equal(other *Previous) bool {
 }
 
 func (p *Previous) write(builder *cryptobyte.Builder, kind ChangeKind) {
-	if !kind.ReplacesValue() {
+	if !kind.allowsPrevious() {
 		builder.SetError(fmt.Errorf("a change of kind %s cannot have a previous value", kind))
 	}
 	builder.AddUint8(uint8(kind.getPreviousTag()))

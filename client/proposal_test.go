@@ -202,8 +202,8 @@ func TestFaultyMemberCannotHaveAnUncheckedProposalApproved(t *testing.T) {
 		}
 		proposal := require.Value(orderUnchecked(apitest.NewSigner("admin-0"), newProposal(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: mismatchedPolicy})))
 		pending := require.Value(c.Get(apitest.NewContext(t), reviewer, "admin-0", proposal.ID))
-		council.StartCheck(pending.Index)
-		require.Equal(t, "the log size after the false statement", council.LogSize(), pending.Index+2)
+		council.StartCheck(pending.Certificate.Index)
+		require.Equal(t, "the log size after the false statement", council.LogSize(), pending.Certificate.Index+2)
 
 		approval, err := orderUnchecked(reviewer, certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true})
 		require.Equal(t, "whether the approval is invalid", errors.Is(err, state.ErrUncheckedProposal), true)

@@ -95,6 +95,11 @@ type Current struct {
 	resources  map[string]client.Resource
 }
 
+// NeedsPrevious reports whether change replaces a value, or was computed from one.
+func NeedsPrevious(change certificate.Change) bool {
+	return change.Kind.ReplacesValue() || change.Previous != nil
+}
+
 // FetchCurrent returns the values that changes would replace now.
 func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, err error) {
 	var principalNames, resourceNames []string
@@ -111,7 +116,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	defer cancel()
 	current = &Current{}
 	// The help desk, whose changes replace no value, may not read the settings.
-	if slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
+	if slices.ContainsFunc(changes, NeedsPrevious) {
 		current.Settings, err = r.Client.GetSettings(ctx, r.Signer)
 		if err != nil {
 			return nil, err
@@ -163,6 +168,11 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 		}
 	case certificate.ChangeSetPeriod, certificate.ChangeSetGrants:
 		return c.completeTerms(change)
+	case certificate.ChangeSetKeyPeriod:
+		if change.Previous != nil {
+			change.Previous = GetPreviousKeyPeriod(new(c.principals[change.Name]), change.Keys[0])
+		}
+		return change, false
 	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 		resource, exists := c.resources[change.Name]
 		previous = &certificate.Previous{Exists: exists, Attributes: resource.Attributes}

@@ -119,6 +119,16 @@ func GetPreviousTerms(kind certificate.ChangeKind, principal *client.Principal) 
 	return previous
 }
 
+// GetPreviousKeyPeriod is GetPreviousTerms for a certificate.ChangeSetKeyPeriod of key.
+func GetPreviousKeyPeriod(principal *client.Principal, key certificate.PrincipalKey) *certificate.Previous {
+	for _, held := range principal.Keys {
+		if held.PublicKey == key {
+			return &certificate.Previous{Exists: true, Period: held.Period}
+		}
+	}
+	return new(certificate.Previous)
+}
+
 // completeTerms is Complete for a certificate.ChangeSetPeriod or a certificate.ChangeSetGrants.
 func (c *Current) completeTerms(change certificate.Change) (completed certificate.Change, isRedundant bool) {
 	principal := c.principals[change.Name]

@@ -114,10 +114,11 @@ func (s *session) updateKeyPeriods(name string, principalKeys []certificate.Prin
 	}
 	for _, key := range principalKeys {
 		change := certificate.Change{Kind: certificate.ChangeSetKeyPeriod, Name: name, Keys: []certificate.PrincipalKey{key}}
-		if index := slices.IndexFunc(principal.Keys, func(held client.RegisteredKey) bool { return held.PublicKey == key }); index >= 0 {
-			change.Period = principal.Keys[index].Period
+		previous := changeset.GetPreviousKeyPeriod(&principal, key)
+		if previous.Exists && (update.startsAt == nil || update.expiresAt == nil) { // the other bound comes from this read
+			change.Previous = previous
 		}
-		change.Period, err = update.applyTo(change.Period)
+		change.Period, err = update.applyTo(previous.Period)
 		if err != nil {
 			return nil, err
 		}

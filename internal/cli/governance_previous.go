@@ -19,7 +19,7 @@ import (
 // replace, and without those that would change nothing. It is empty if all are such, unless isLogged, which
 // means that the log has a proposal with that ID. A new change set ends with the waivers that the flags ask for.
 func (f *proposalFlags) completeChanges(s *session, changes certificate.ChangeSet) (_ certificate.ChangeSet, isLogged bool, _ error) {
-	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
+	if !slices.ContainsFunc(changes, changeset.NeedsPrevious) {
 		changes, err := s.omitUnchangedKeys(f.id, changes)
 		return changes, false, err
 	}
@@ -121,7 +121,7 @@ func attachPrevious(current *changeset.Current, changes certificate.ChangeSet) (
 	isWritten := map[string]bool{}
 	for _, change := range changes {
 		change, isUnchanged := current.Complete(change)
-		if current.Settings.Rules < certificate.Rules2 {
+		if current.Settings.Rules < certificate.Rules2 || current.Settings.Rules < certificate.Rules6 && change.Kind == certificate.ChangeSetKeyPeriod {
 			change.Previous = nil
 		}
 		attached = append(attached, change)

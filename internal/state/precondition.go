@@ -76,6 +76,12 @@ func (d *Directory) findPrevious(change *certificate.Change) (previous certifica
 		if principal, ok := d.FindPrincipal(change.Name); ok {
 			return certificate.Previous{Exists: true, Period: principal.Period}
 		}
+	case certificate.ChangeSetKeyPeriod:
+		if principal, ok := d.FindPrincipal(change.Name); ok && change.Previous != nil && len(change.Keys) > 0 {
+			if key := principal.findKey(change.Keys[0].ID()); key != nil {
+				return certificate.Previous{Exists: true, Period: key.Period}
+			}
+		}
 	case certificate.ChangeSetGrants:
 		if principal, ok := d.FindPrincipal(change.Name); ok {
 			return certificate.Previous{Exists: true, Grants: principal.Grants}
