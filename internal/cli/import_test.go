@@ -30,7 +30,40 @@ func TestChangeBetweenTwoReadsOfACommandIsNotUndone(t *testing.T) {
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 			s := newAdminSession(t, council)
 			s.command.SetErr(io.Discard)
-			completed, _, err := new(proposalFlags).completeChanges(s, changes)
+			period := certificate.Period{ExpiresAt: certificate.TimestampOf(s.client.Now().AddDate(1, 0, 0))}
+			council.Govern(certificate.Change{Kind: certificate.ChangeSetGrants, Name: "eng-0000", Grants: []certificate.RoleGrant{{Role: "operator", Period: period}}})
+			changes := require.Value(build(s))
+			_, _, err := new(proposalFlags).completeChanges(s, changes)
+			require.NoError(t, err)
+
+			council.Govern(certificate.Change{Kind: certificate.ChangeSetGrants, Name: "eng-0000"}, certificate.Change{Kind: certificate.ChangeSetPeriod, Name: "eng-0000", Period: period})
+			if _, _, err := new(proposalFlags).completeChanges(s, changes); err == nil || !strings.Contains(err.Error(), `changed "eng-0000" while this command ran`) {
+				t.Errorf("%s returned %v, expected a refusal", name, err)
+			}
+		})
+	}
+}
+
+func TestImportListsOnlyTheResourcesNearItsOwn(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		reader := newAdminSession(t, council).newChangeSetReader()
+		putResource := func(name string) certificate.Change {
+			return certificate.Change{Kind: certificate.ChangePutResource, Name: name}
+		}
+		council.Govern(putResource("tank/north/1"), putResource("tank/south/1"), putResource("well/1"))
+		for name, expected := range map[string]string{"tank/north/2": "tank/north/1", "tank/North/1": "tank/north/1 tank/south/1"} {
+			require.Equal(t, "the neighbors of "+name, strings.Join(require.Value(reader.FetchNeighborNames(certificate.ChangeSet{putResource(name)})), " "), expected)
+		}
+		names := require.Value(reader.FetchNeighborNames(certificate.ChangeSet{putResource("Well/1")}))
+		require.Equal(t, "whether a new first segment is compared with all", slices.Contains(names, "well/1"), true)
+	})
+}
+
+func TestKeyPeriodFromAnEarlierReadIsStale(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		s, keys := newAdminSession(t, council), []certificate.PrincipalKey{require.Value(certificate.GetSignerKey(apitest.NewSigner("eng-0000")))}
+		changes := require.Value(s.updateKeyPeriods("eng-0000", keys, periodUpdate{startsAt: new(certificate.Timestamp(1))}))
+		completed, _, err := new(proposalFlags).completeChanges(s, changes)
 		require.NoError(t, err)
 		period := certificate.Period{ExpiresAt: certificate.TimestampOf(s.client.Now().AddDate(1, 0, 0))}
 		council.Govern(certificate.Change{Kind: certificate.ChangeSetKeyPeriod, Name: "eng-0000", Keys: keys, Period: period})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
@@ -81,7 +82,7 @@ func (s *simulation) createAction(sender principal) *certificate.Request {
 // submitChange has one administrator propose change, and another approve it.
 func (s *simulation) submitChange(change certificate.Change, targets []*node) {
 	changes := certificate.ChangeSet{change}
-	if changes.MayDisableRestriction() { // simulated members have no API server, which checks a proposal
+	if changes.MayDisableRestriction() && cmp.Or(s.config.rules, certificate.LatestRules) >= certificate.Rules6 { // simulated members have no API server, which checks a proposal
 		changes = append(changes, certificate.Change{Kind: certificate.ChangeIgnoreProblems})
 	}
 	proposal := s.signRequest(must(certificate.NewGovernanceRequests(changes, ""))[0], s.clients.proposer)

@@ -261,6 +261,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 		"cites entries of the predecessor's log, whose report lists them, and denies nothing": {"unacknowledged"},
 		"ends only approvals, which are not inherited":                                        {"discontinuityReports", "discontinuityIndex"},
 		"describes the clocks of the predecessor's members":                                   {"timeLagReports", "timeLag", "timeLead", "clockOffset"},
+		"holds statements of the predecessor's members":                                       {"proposalChecks"},
 		"limits only the load on the predecessor's members":                                   {"proposers", "recheckStatements"},
 	}
 	isListed := map[string]bool{}
