@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -147,11 +146,11 @@ func TestExportVerifiesNoAttestationOfAnUnreadProposal(t *testing.T) {
 	log.requireDecision(certificate.OutcomeDenied, "eve", require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{
 		Kind: certificate.ChangeSetKeyClass, Name: "eve", Keys: []certificate.PrincipalKey{key}, KeyClass: certificate.KeyClassHardware, IsAttested: true, Attestation: attestation.Encode(),
 	}}, ""))...)
-	var output strings.Builder
-	require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: export.FormatCSV, Output: &output}))
-	var err error
-	if strings.Contains(output.String(), "attested under the root") {
-		err = errors.New("the export has verified the attestation")
+	for _, format := range []export.Format{export.FormatCSV, export.FormatJSONLines} {
+		var output strings.Builder
+		require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: format, Output: &output}))
+		if text := output.String(); strings.Contains(text, "attested under the root") || !strings.Contains(text, "its proof is not verified") {
+			t.Errorf("the export as %s has verified the attestation:\n%s", format, text)
+		}
 	}
-	require.ExpectFailure(t, "has verified the attestation", err)
 }

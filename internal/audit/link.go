@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/describe"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 const (
@@ -42,6 +43,9 @@ type linker struct {
 	uploads          *lru.Cache[certificate.Hash, []byte]
 	// filter will test the records. With BreakGlass, the linker looks up the approval of each fleet use, which does not repeat that flag.
 	filter logrecord.Filter
+	// resourcePattern is the one for which linkOperation examines fleets, and policy that of the last state which it has built.
+	resourcePattern string
+	policy          *policy.Set
 	// skipsRefusals is for a caller that ignores the refused requests that cite another.
 	skipsRefusals bool
 	budget        lookupBudget
@@ -54,7 +58,7 @@ func (r *Reader) newLinker(filter *logrecord.Filter) *linker {
 	subjects, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedSubjectCount) // the sizes are positive
 	fleets, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedFleetCount)
 	uploads, _ := lru.New[certificate.Hash, []byte](cachedUploadCount)
-	return &linker{reader: r, subjects: subjects, fleets: fleets, uploads: uploads, filter: *filter, budget: newLookupBudget()}
+	return &linker{reader: r, subjects: subjects, fleets: fleets, uploads: uploads, filter: *filter, resourcePattern: filter.Resource, budget: newLookupBudget()}
 }
 
 // scanRecords is scanBlocks for the linked records of the selected entries. It
@@ -117,6 +121,10 @@ func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, recor
 			genesis = append(genesis, record.Payload...)
 		} else if err := l.linkRecord(ctx, tip, record); err != nil {
 			return fmt.Errorf("read what entry %d refers to: %w", record.Index, err)
+		} else if record.IsApproval() {
+			if err := l.linkOperation(ctx, tip, record); err != nil {
+				return err
+			}
 		}
 	}
 	if genesis != nil {

@@ -114,8 +114,10 @@ func (r *ReportRow) setDecision(record *logrecord.Record, resourcePattern string
 	r.Operation, r.ExpiresAt = describe.NewOperation(record.Entry), record.ExpiresAt().Time()
 	r.Acknowledgment = describe.NewAcknowledgment(record.Entry)
 	isSelected := func(resource string) bool {
-		return logrecord.MatchesResource(resourcePattern, resource) || r.Operation != nil && logrecord.IsAncestorOfPattern(resourcePattern, resource)
+		return logrecord.MatchesResource(resourcePattern, resource) ||
+			r.Operation != nil && logrecord.IsAncestorOfPattern(resourcePattern, resource) && !slices.Contains(record.UnoperatedAncestors, resource)
 	}
+	r.needsOperation = r.needsOperation && (r.Operation == nil || !(&logrecord.Filter{Resource: resourcePattern}).MatchesAncestor(record))
 	r.status = describe.NewApprovalStatus(record.Entry, isSelected)
 	r.status.HasOperation = r.Operation != nil
 	if r.Operation.IsLasting() {
@@ -226,7 +228,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	var now time.Time // the latest that is authenticated
 	mode := readMode{selectEntry: newReportSelector(filter), query: report.query}
 	linker := r.newLinker(&logrecord.Filter{})
-	linker.skipsRefusals = true
+	linker.skipsRefusals, linker.resourcePattern = true, filter.Resource
 	err := linker.scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []logrecord.Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {
@@ -325,7 +327,7 @@ func (r *reporter) addRequest(record *logrecord.Record) {
 	needsOperation := false
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
-		needsOperation = known.MatchesAncestor(request) && !known.Matches(record)
+		needsOperation = known.MatchesAncestor(record) && !known.Matches(record)
 	}
 	if needsOperation {
 		known.Resource = ""
@@ -412,7 +414,7 @@ func (r *reporter) emitRow(row *ReportRow) bool {
 	principal := r.filter.Principal
 	isInvolved := principal == "" || principal == row.Principal || r.filter.IsPrincipalChanged(row.Changes) ||
 		slices.ContainsFunc(row.Reviews, func(review ReportReview) bool { return review.Principal == principal })
-	if !isInvolved || row.needsOperation && row.Operation == nil || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
+	if !isInvolved || row.needsOperation || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
 		return true
 	}
 	if row.status != nil {

@@ -84,14 +84,24 @@ func TestReplayReportsASourceThatEndsBeforeItsRange(t *testing.T) {
 }
 
 func TestSearchOmitsAFleetWithoutAnOperationOnTheAncestor(t *testing.T) {
-	log := newDecidedLog(t)
-	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `
-permit (principal, action, resource);
-@lease("acquire") permit (principal, action, resource in Resource::"breaker");`})
-	log.requireDecision(certificate.OutcomeApproved, "ada", newActionOn("work.start", "breaker/1", "pump/1"))
-	var err error
-	if records := searchRecords(t, newTestReader(t, log.testLog, Config{}), logrecord.Filter{Resource: "pump/1/valve"}); len(records) > 0 {
-		err = errors.New("the search lists a fleet that has no lease on pump/1")
+	for _, permit := range []string{
+		`@lease("acquire") permit (principal, action, resource in Resource::"breaker");`,
+		`@lease("acquire") permit (principal, action, resource) when { resource.path like "breaker/*" };`,
+		`@lease("acquire") @reviewers("1 admin") permit (principal, action, resource in Resource::"breaker");`,
+	} {
+		log := newDecidedLog(t)
+		log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: "permit (principal, action, resource);" + permit})
+		const fleetCount = 2 // the second is judged by the policy that the first has loaded
+		for range fleetCount {
+			fleet := newActionOn("work.start", "breaker/1", "pump/1")
+			if log.decideRequests("ada", fleet).Outcome == certificate.OutcomePending {
+				log.requireDecision(certificate.OutcomeApproved, "bob", newReview(fleet, true))
+			}
+		}
+		for resource, expectedCount := range map[string]int{"pump/1/valve": 0, "breaker/1/coil": fleetCount} {
+			reader, filter := newTestReader(t, log.testLog, Config{}), logrecord.Filter{Resource: resource}
+			require.Equal(t, "the record count for "+resource, len(searchRecords(t, reader, filter)), expectedCount)
+			require.Equal(t, "the row count for "+resource, len(listReport(t, reader, filter)), expectedCount)
+		}
 	}
-	require.ExpectFailure(t, "has no lease", err)
 }

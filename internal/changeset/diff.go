@@ -74,9 +74,12 @@ func NewDiff(changes certificate.ChangeSet, council *certificate.Council) *Diff 
 
 // DescribeLogged is NewDiff for the changes that entry proposes.
 func DescribeLogged(entry *certificate.Entry, changes certificate.ChangeSet, council *certificate.Council) *Diff {
+	isDenied := entry.Kind == certificate.EntryRequest && entry.Decision.Outcome == certificate.OutcomeDenied
+	if isDenied {
+		changes = OmitAttestations(changes)
+	}
 	diff := NewDiff(changes, council)
-	if entry.Kind == certificate.EntryRequest && entry.Decision.Outcome == certificate.OutcomeDenied &&
-		slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Previous != nil }) {
+	if isDenied && slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Previous != nil }) {
 		diff.Text = "The replaced values are the proposer's claim, which the council has not confirmed.\n" + diff.Text
 	}
 	return diff

@@ -48,6 +48,9 @@ func describeAttestation(change *certificate.Change) string {
 	if !change.IsAttested {
 		return ", not attested"
 	}
+	if len(change.Attestation) == 0 {
+		return ", attested WITHOUT A VALID PROOF: it has none, or the proposal was denied and its proof is not verified"
+	}
 	if len(change.Keys) != 1 {
 		return fmt.Sprintf(", attested WITHOUT A VALID PROOF: an attestation proves one key, not %d", len(change.Keys))
 	}
@@ -56,6 +59,16 @@ func describeAttestation(change *certificate.Change) string {
 		return fmt.Sprintf(", attested WITHOUT A VALID PROOF: %.300q", err)
 	}
 	return fmt.Sprintf(", attested under the root %.200q with SHA-256 %x", root.Subject, sha256.Sum256(root.Raw))
+}
+
+// OmitAttestations returns a copy of changes whose description verifies nothing. It is for a denied
+// proposal: any principal can log one with dozens of attestations, each of which takes milliseconds.
+func OmitAttestations(changes certificate.ChangeSet) certificate.ChangeSet {
+	changes = slices.Clone(changes)
+	for i := range changes {
+		changes[i].Attestation = nil
+	}
+	return changes
 }
 
 // compareGrants is listDifferences for a certificate.ChangeSetGrants.

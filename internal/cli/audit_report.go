@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/codec"
@@ -82,7 +83,7 @@ func formatReportRow(row *audit.ReportRow, filter *logrecord.Filter) []any {
 		details = append(details, codec.FormatJSONForDisplay(row.Context.String()))
 	}
 	if row.Changes != nil {
-		details = append(details, filter.FormatChanges(row.Changes, maxListedChangesSize))
+		details = append(details, filter.FormatChanges(row.Changes, row.Outcome == certificate.OutcomeDenied && row.DecisionIndex == row.Index, maxListedChangesSize))
 	}
 	if row.Justification != "" {
 		details = append(details, strconv.Quote(row.Justification))

@@ -170,7 +170,7 @@ func formatRecordRow(record *logrecord.Record, filter *logrecord.Filter) []any {
 
 // describeReferences shows the request that a record cites, and the changes that either proposes.
 func describeReferences(record *logrecord.Record, filter *logrecord.Filter) string {
-	text := filter.FormatChanges(record.ListChanges(), maxListedChangesSize)
+	text := filter.FormatChanges(record.ListChanges(), record.ProposesDeniedChanges(), maxListedChangesSize)
 	if target := record.Request.Target; record.Request.Kind.HasTarget() {
 		if record.Subject != nil {
 			text = cmp.Or(record.Subject.Action, text)

@@ -135,7 +135,7 @@ func formatRow(r *logrecord.Record, filter *logrecord.Filter) ([]string, error) 
 			row = append(row, r.Subject.Action, r.Subject.DescribeResources())
 		}
 	}
-	changes := filter.FormatChanges(r.ListOwnChanges(), maxChangesCellSize)
+	changes := filter.FormatChanges(r.ListOwnChanges(), r.ProposesDeniedChanges(), maxChangesCellSize)
 	if r.Inheritance != nil && !filter.SelectsAll() {
 		changes = filter.FormatInitialState(r, maxChangesCellSize)
 	}

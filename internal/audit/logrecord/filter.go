@@ -72,7 +72,7 @@ func (f *Filter) Matches(record *Record) bool {
 	}
 	// A denied result or use of a fleet may name another action or resource than its subject.
 	hasOwnNames := record.Request.Kind == certificate.RequestResult || record.Request.IsFleetUse() && !describe.NeedsLookup(record.Request)
-	matchesNames := f.matchesSubject(subject) || describe.NewOperation(record.Entry) != nil && f.MatchesAncestor(record.Request) ||
+	matchesNames := f.matchesSubject(subject) || describe.NewOperation(record.Entry) != nil && f.MatchesAncestor(record) ||
 		hasOwnNames && f.matchesSubject(describe.NewSubject(record.Request, nil))
 	return matchesNames && (f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || subject.BreakGlass) &&
 		(f.Principal == "" || record.Involves(f.Principal) || f.IsPrincipalChanged(subject.ListChanges()))
@@ -82,13 +82,14 @@ func (f *Filter) matchesSubject(subject *describe.Subject) bool {
 	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.ListChanges(), f.matchesResourceChange))
 }
 
-// MatchesAncestor reports whether request is a matching action on an ancestor of a matching resource.
-func (f *Filter) MatchesAncestor(request *certificate.Request) bool {
+// MatchesAncestor reports whether the request of record is a matching action on an ancestor of a matching resource, other than its UnoperatedAncestors.
+func (f *Filter) MatchesAncestor(record *Record) bool {
+	request := record.Request
 	if f.Resource == "" || request.Kind != certificate.RequestAction || !matchesPattern(f.Action, request.Action) {
 		return false
 	}
 	for resource := range request.AllResources() {
-		if IsAncestorOfPattern(f.Resource, resource) {
+		if IsAncestorOfPattern(f.Resource, resource) && !slices.Contains(record.UnoperatedAncestors, resource) {
 			return true
 		}
 	}

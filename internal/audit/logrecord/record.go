@@ -29,6 +29,8 @@ type Record struct {
 	IsUnlinked bool `json:"-"`
 	// HasUnreadableTarget means that the request may be in blocks that the linker has not read.
 	HasUnreadableTarget bool `json:"-"`
+	// UnoperatedAncestors are the resources of an approved fleet that are ancestors of the filter's, and had no lease or freeze operation.
+	UnoperatedAncestors []string `json:"-"`
 	// Council, if set, is the one with which Expand describes the changes.
 	Council *certificate.Council `json:"-"`
 }
@@ -109,6 +111,14 @@ func (r *Record) ListChanges() certificate.ChangeSet {
 		return r.Subject.ListChanges()
 	}
 	return r.ListOwnChanges()
+}
+
+// ProposesDeniedChanges reports whether the result of ListChanges is that of a governance request which was denied at once.
+func (r *Record) ProposesDeniedChanges() bool {
+	if r.Subject != nil {
+		return r.Subject.EncodedChanges != nil
+	}
+	return r.Kind == certificate.EntryRequest && r.Decision.Outcome == certificate.OutcomeDenied
 }
 
 // ListOwnChanges returns the Changes of Expand.

@@ -10,8 +10,11 @@ import (
 )
 
 // FormatChanges shows changes on one line. Beyond about maxSize bytes it says how many it has
-// left out, and shows only those of the filter's principal and resources, if there are any.
-func (f *Filter) FormatChanges(changes certificate.ChangeSet, maxSize int) string {
+// left out, and shows only those of the filter's principal and resources, if there are any. It verifies no attestation if isDenied.
+func (f *Filter) FormatChanges(changes certificate.ChangeSet, isDenied bool, maxSize int) string {
+	if isDenied {
+		changes = changeset.OmitAttestations(changes)
+	}
 	texts := formatLeadingChanges(changes, maxSize)
 	if len(texts) == len(changes) {
 		return strings.Join(texts, " | ")
