@@ -67,6 +67,8 @@ type Council struct {
 	genesis     Genesis
 	transitions []Transition
 	path        string
+	// isFromFile is true for the result of ParseCouncil, and for the councils that follow it.
+	isFromFile bool
 }
 
 // NewCouncil validates genesis and returns the council that it starts.
@@ -127,7 +129,7 @@ func (c *Council) Follow(transitions ...Transition) (*Council, error) {
 			return nil, err
 		}
 		if next == c {
-			next = &Council{id: c.id, genesis: c.genesis, transitions: slices.Clone(c.transitions)}
+			next = &Council{id: c.id, genesis: c.genesis, transitions: slices.Clone(c.transitions), isFromFile: c.isFromFile}
 		}
 		next.transitions = append(next.transitions, transition)
 	}

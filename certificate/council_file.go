@@ -83,6 +83,7 @@ func ParseCouncil(data []byte) (*Council, error) {
 			return nil, err
 		}
 	}
+	council.isFromFile = true
 	return council.Follow(transitions...)
 }
 

@@ -31,7 +31,7 @@ func verifyEncodedCertificate(verifier *certificate.Verifier, data []byte) error
 func TestCertificateVectors(t *testing.T) {
 	vectors := loadVectors()
 	for _, vector := range vectors.Certificates {
-		verifier := certificate.NewVerifier(require.Value(certificate.ParseCouncil(vectors.Councils[vector.Council])))
+		verifier := certificate.NewVerifierWithMaxPinAge(require.Value(certificate.ParseCouncil(vectors.Councils[vector.Council])), certificate.NoMaxPinAge)
 		if err := verifyEncodedCertificate(verifier, vector.Certificate); (err == nil) != vector.Valid {
 			t.Errorf("%s: error %v, expected valid = %t", vector.Name, err, vector.Valid)
 		}

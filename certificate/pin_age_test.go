@@ -2,6 +2,7 @@ package certificate_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -36,8 +37,14 @@ func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
 				t.Fatalf("got %v, expected %v", err, expected)
 			}
 		}
+		parsed := require.Value(certificate.ParseCouncil(require.Value(os.ReadFile(path))))
 		checkVerification(retired, nil)
+		require.NoError(t, certificate.NewVerifier(parsed).Verify(retired))
 		time.Sleep(client.DefaultMaxPinAge + time.Hour)
+		for proof, council := range map[*certificate.Certificate]*certificate.Council{retired: parsed, latest: require.Value(parsed.Follow(rotated.Transitions()...))} {
+			require.Equal(t, "whether a parsed council is stale", errors.Is(certificate.NewVerifier(council).Verify(proof), certificate.ErrStalePin), true)
+			require.NoError(t, certificate.NewVerifierWithMaxPinAge(council, certificate.NoMaxPinAge).Verify(proof))
+		}
 		checkVerification(retired, client.ErrStalePin)
 		checkVerification(latest, client.ErrStalePin)
 		require.NoError(t, certificate.NewVerifierWithMaxPinAge(pinned, 2*client.DefaultMaxPinAge).Verify(retired))

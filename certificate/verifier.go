@@ -29,7 +29,8 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that trusts council. If that is from LoadCouncil, Verify fails with ErrStalePin once
 // the file has not been confirmed for DefaultMaxPinAge. `bulwark council update` renews it, also for a running verifier.
-// The caller must limit the age of any other council itself, with Council.FindConfirmationTime.
+// A council from ParseCouncil has no confirmation, so its age is that of its latest membership. A caller that has a
+// Confirmation checks it with Council.FindConfirmationTime, and passes NoMaxPinAge.
 func NewVerifier(council *Council) *Verifier {
 	return NewVerifierWithMaxPinAge(council, DefaultMaxPinAge)
 }
@@ -45,7 +46,14 @@ func NewVerifierWithMaxPinAge(council *Council, maxPinAge time.Duration) *Verifi
 // file and its Confirmation count, because retired keys could date the transitions of a certificate.
 func (v *Verifier) CheckPinAge() error {
 	path := v.pinned.Path()
-	if path == "" || v.maxPinAge == NoMaxPinAge || int64(TimestampOf(time.Now())) < v.staleAt.Load() {
+	if !v.pinned.isFromFile || v.maxPinAge == NoMaxPinAge || int64(TimestampOf(time.Now())) < v.staleAt.Load() {
+		return nil
+	}
+	if path == "" {
+		if start := v.pinned.GetMembershipStart(); time.Since(start) >= v.maxPinAge {
+			return fmt.Errorf("%w: the council's membership is from %s, over %s ago, and nothing confirms it; read the file with LoadCouncil, or check its age and use NoMaxPinAge",
+				ErrStalePin, start.Format(time.RFC3339), v.maxPinAge)
+		}
 		return nil
 	}
 	confirmation, stored := LoadConfirmation(path), v.pinned // in this order, because an update writes the confirmation last
