@@ -18,10 +18,12 @@ var errTimeStep = fmt.Errorf("%w: its wall clock has just stepped forward, so it
 const timeStepTimeout = 10 * time.Second
 
 // mayRedeem reports whether this member knows the age of every approval that the log would accept.
-// Before certificate.Rules5 no statement could end a discontinuity of all members, so it delays nothing.
-func (r *Replica) mayRedeem() bool {
+func (r *Replica) mayRedeem() bool { return !r.hasDiscontinuity() && !r.awaitsTimeStep() }
+
+// hasDiscontinuity is false before certificate.Rules5, where no statement could end a discontinuity of all members.
+func (r *Replica) hasDiscontinuity() bool {
 	directory := r.machine.Directory()
-	return !r.clock.HasDiscontinuity(r.reading, directory.Time()) || directory.Rules() < certificate.Rules5
+	return r.clock.HasDiscontinuity(r.reading, directory.Time()) && directory.Rules() >= certificate.Rules5
 }
 
 // awaitsTimeStep reports whether the wall clock has just stepped forward, as after a suspension, and decisions do not allow for that yet.
@@ -39,7 +41,7 @@ func (r *Replica) checkRedemption(input *state.Input) error {
 		return nil
 	}
 	isRedemption := request.Kind == certificate.RequestRedeem
-	if isRedemption && !r.mayRedeem() {
+	if isRedemption && r.hasDiscontinuity() {
 		return errTimeDiscontinuity
 	}
 	if (isRedemption || request.Kind == certificate.RequestReview && request.Approve) && r.awaitsTimeStep() {
