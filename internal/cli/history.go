@@ -88,6 +88,10 @@ func newHistoryReport(history *client.History) *decisionReport {
 		FleetUse: history.Fleet, BlockingReason: history.BlockingReason, Cause: history.Cause, Operation: history.Operation, ActionResult: history.Result,
 		FollowUp: history.Acknowledgment,
 	}
+	// A time discontinuity ends an approval before its own expiry, and no lease or freeze.
+	if history.BlockingReason == certificate.ReasonApprovalExpired && history.Operation == nil && report.ExpiresAt.After(time.Now()) {
+		report.ExpiresAt = time.Time{}
+	}
 	if history.Fleet != nil {
 		report.UsedResourceCount = &history.UsedResourceCount
 	}

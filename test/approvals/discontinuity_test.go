@@ -57,8 +57,8 @@ func TestOutageThatHidesAClockCorrectionEndsApprovals(t *testing.T) {
 
 	flags := []string{"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0"), "--timeout", "1m"}
 	output := counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, append([]string{"get", "--json", "--principal", "eng-0000", "--id", approval.ID.String()}, flags...)...)
-	if !bytes.Contains(output, []byte(`"blocking_reason":"approval_expired"`)) {
-		t.Errorf("get does not say that the approval has ended:\n%s", output)
+	if !bytes.Contains(output, []byte(`"blocking_reason":"approval_expired"`)) || bytes.Contains(output, []byte(`"expires_at"`)) {
+		t.Errorf("get does not say that the approval has ended, or prints its expiry:\n%s", output)
 	}
 	counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, append([]string{"audit", "replay", "--full"}, flags...)...)
 }
