@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -45,8 +46,14 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 		plan = queryPlan{needsAgreement: true, needsConfirmation: true, hedgeDelay: longPollTimeout}
 	}
 	startedAt := time.Now()
+	var polledEndpoints sync.Map
 	results, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*Result, claim, error) {
-		response, err := e.getService().Get(ctx, &bulwarkv1.GetRequest{Principal: principal, Id: id.String(), Wait: wait, OmitTransitions: true})
+		// A repetition takes a slot that all calls of the client share, so it is no long poll. Its answer makes Wait renew all.
+		isRepeated := false
+		if wait {
+			_, isRepeated = polledEndpoints.LoadOrStore(e, true)
+		}
+		response, err := e.getService().Get(ctx, &bulwarkv1.GetRequest{Principal: principal, Id: id.String(), Wait: wait && !isRepeated, OmitTransitions: true})
 		if err != nil {
 			return nil, claimNothing, err
 		}
@@ -55,7 +62,7 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 			return nil, claimNothing, err
 		}
 		// The first long poll that ends makes Wait renew all, since the others may be at faulty members.
-		if isPollEnd := wait && time.Since(startedAt) >= minLongPollTime; result.IsPending() && !isPollEnd {
+		if isPollEnd := isRepeated || wait && time.Since(startedAt) >= minLongPollTime; result.IsPending() && !isPollEnd {
 			return result, pendingClaim, result.checkRequestID(principal, id)
 		}
 		return result, claimNothing, result.checkRequestID(principal, id)
@@ -130,6 +137,15 @@ func (c *Client) GetIdentity(ctx context.Context, signer Signer) (Identity, erro
 func (c *Client) GetKeyOwner(ctx context.Context, signer Signer) (string, error) {
 	identity, err := c.readIdentity(ctx, signer, &bulwarkv1.GetIdentityRequest{OmitRoles: true})
 	return identity.Principal, err
+}
+
+// ScreenKey returns nil once one member accepts the signer's key, as for the read of a certificate. A refusal needs a quorum.
+func (c *Client) ScreenKey(ctx context.Context, signer Signer) error {
+	_, err := runRead(ctx, c, signer, queryPlan{}, func(ctx context.Context, e *endpoint) (struct{}, claim, error) {
+		_, err := e.getService().GetIdentity(ctx, &bulwarkv1.GetIdentityRequest{OmitRoles: true})
+		return struct{}{}, claimNothing, err
+	})
+	return err
 }
 
 func (c *Client) readIdentity(ctx context.Context, signer Signer, request *bulwarkv1.GetIdentityRequest) (Identity, error) {

@@ -26,7 +26,7 @@ const (
 	maxPrincipalSessionCount = 8
 	// sessionCacheDivisor makes the caches of a session smaller than those of a console.
 	sessionCacheDivisor = 16
-	// keyCheckInterval bounds the time for which a revoked key still sees the shared overview. Members check every other read.
+	// keyCheckInterval is the time between two checks of a session's key by f + 1 members. One member checks it for every read.
 	keyCheckInterval = 10 * time.Second
 	// viewerTimeout is the time after the last request for the overview at which the portal stops polling the members.
 	viewerTimeout = 10 * time.Second
@@ -50,6 +50,8 @@ type portalSession struct {
 
 	mutex        sync.Mutex
 	keyCheckedAt time.Time
+	// isUnreachable is true if the last check timed out. The overview must then show the outage without that delay.
+	isUnreachable bool
 	// isKeyRefused is set from a refused poll until checkKey has asked the council.
 	isKeyRefused atomic.Bool
 }
@@ -82,19 +84,30 @@ func (s *portalSession) getIdentity(*http.Request) (any, error) {
 }
 
 // checkKey returns the council's refusal of the session's key, or nil. An outage is no refusal, since the page must show it.
-func (s *portalSession) checkKey(ctx context.Context) error {
+// isSharedRead is true if the portal answers from its own poll, so that no member sees the key.
+func (s *portalSession) checkKey(ctx context.Context, isSharedRead bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Since(s.keyCheckedAt) < keyCheckInterval && !s.isKeyRefused.Load() {
+	checkKey := s.client.ScreenKey
+	isDue := time.Since(s.keyCheckedAt) >= keyCheckInterval || s.isKeyRefused.Load()
+	if isDue {
+		checkKey = func(ctx context.Context, signer client.Signer) error {
+			_, err := s.client.GetKeyOwner(ctx, signer)
+			return err
+		}
+	} else if !isSharedRead || s.isUnreachable {
 		return nil
 	}
 	checkCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 	defer cancel()
-	if _, err := s.client.GetKeyOwner(checkCtx, s.signer); errors.Is(err, client.ErrRefused) {
+	err := checkKey(checkCtx, s.signer)
+	if errors.Is(err, client.ErrRefused) {
 		return err
 	}
-	s.keyCheckedAt = time.Now()
-	s.isKeyRefused.Store(false)
+	if s.isUnreachable = err != nil; isDue {
+		s.keyCheckedAt = time.Now()
+		s.isKeyRefused.Store(false)
+	}
 	return nil
 }
 
@@ -106,12 +119,13 @@ func (p *Portal) serveSession(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, "Sign in with your passkey.", http.StatusUnauthorized)
 		return
 	}
-	if err := session.checkKey(request.Context()); err != nil {
+	isOverview := request.URL.Path == "/api/overview"
+	if err := session.checkKey(request.Context(), isOverview); err != nil {
 		p.sessions.removeSession(token)
 		http.Error(writer, explainError(err), http.StatusUnauthorized)
 		return
 	}
-	if request.URL.Path == "/api/overview" {
+	if isOverview {
 		p.sessions.recordViewer(session)
 	}
 	session.routes.ServeHTTP(writer, request)

@@ -287,16 +287,9 @@ func TestSignInWithoutMembersSaysWhatRemainsPossible(t *testing.T) {
 }
 
 func TestRevocationEndsTheOverviewAtOnce(t *testing.T) {
-	runWithPortal(t, func(t *testing.T, council *apitest.Council, first, _ *visitor) {
+	runWithPortal(t, func(_ *testing.T, council *apitest.Council, first, _ *visitor) {
 		first.signIn()
 		council.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: "eng-0000", Keys: []certificate.PrincipalKey{first.passkey.Key}})
-		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, testOrigin+"/api/overview", nil), httptest.NewRecorder()
-		request.Header = first.header
-		first.portal.ServeHTTP(response, request)
-		var wrongAnswer error
-		if response.Code != http.StatusUnauthorized {
-			wrongAnswer = fmt.Errorf("the overview has the status %d", response.Code)
-		}
-		require.ExpectFailure(t, "the status 200", wrongAnswer)
+		first.call("/api/overview", nil, http.StatusUnauthorized, "suspended or revoked")
 	})
 }
