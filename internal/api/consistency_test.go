@@ -131,7 +131,7 @@ func TestRefusalsWaitForTheBlocksThatTheMemberHasVotedFor(t *testing.T) {
 				if test.call(apitest.NewContext(t), f, httpClient, url) == nil {
 					t.Fatal("the call succeeded before the review")
 				}
-				f.StartCheck(proposal.Index)
+				f.StartCheck(proposal.Certificate.Index)
 				f.IsHalted.Store(true)
 				f.HasVotedAhead.Store(true)
 				f.checkError(f.Enqueue(require.Value(state.NewRequestInput(review.Encode()))))

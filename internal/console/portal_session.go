@@ -104,7 +104,8 @@ func (s *portalSession) checkKey(ctx context.Context, isSharedRead bool) error {
 	if errors.Is(err, client.ErrRefused) {
 		return err
 	}
-	if s.isUnreachable = err != nil; isDue {
+	s.isUnreachable = err != nil
+	if isDue {
 		s.keyCheckedAt = time.Now()
 		s.isKeyRefused.Store(false)
 	}

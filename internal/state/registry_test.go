@@ -26,7 +26,8 @@ func TestSmallChangeAndPageDoNotCopyTheRegistry(t *testing.T) {
 	review := h.sign("admin-1", certificate.Request{Kind: certificate.RequestReview, Target: proposal.request.AsTarget(), Approve: true})
 	before, names := h.leader.Directory(), []string(nil)
 	size := measureAllocatedBytes(func() {
-		h.commitUnchecked(proposal, review)
+		h.commitUnchecked(proposal)
+		h.commitUnchecked(review)
 		for resource := range h.leader.Directory().IterateResources("breaker/site99/0049900") {
 			names = append(names, resource.Name)
 		}
