@@ -56,6 +56,8 @@ type call struct {
 	sentAt, routedAt, admittedAt, committedAt, answeredAt time.Duration
 	// refusalCount counts the submissions that were refused for overload.
 	submissionCount, refusalCount int
+	// firstMember got the first submission.
+	firstMember *node
 
 	client *client
 	// route is nil once the call has ended.

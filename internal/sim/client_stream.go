@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -123,7 +124,7 @@ func (s *clientStream) sendBatch() {
 		route := a.GetCall()
 		sent, _ := route.GetCaller().(*call)
 		message.submissions = append(message.submissions, submission{route.GetTag(), sent.input})
-		sent.submissionCount++
+		sent.submissionCount, sent.firstMember = sent.submissionCount+1, cmp.Or(sent.firstMember, s.link.member)
 	}, r.getTime())
 	if len(message.submissions) == 0 && !message.queriesLoad {
 		r.scheduleAfter(pause, s.sendBatch)

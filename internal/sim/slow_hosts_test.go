@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+// loadedHostPercent gives a follower at 2,000 requests a second about the CPU time that it needs with their redemptions.
+const loadedHostPercent = 400
+
+// slowHostScenarios slow down the hosts of a run. journal/slow-origins.md has results.
+var slowHostScenarios = map[string]func(*livenessRun){
+	"steady":      func(*livenessRun) {},
+	"capped":      func(r *livenessRun) { r.capFollowers(3, 1000) },
+	"overwhelmed": func(r *livenessRun) { r.capFollowers(3, 3000) },
+	"paused":      func(r *livenessRun) { r.pauseFollowers(5, 0.5, 20*time.Millisecond) },
+	"noisy": func(r *livenessRun) {
+		r.pauseFollowers(5, 0.5, 20*time.Millisecond)
+		for _, member := range r.nodes {
+			r.pauseRepeatedly(member, 0.15, 5*time.Millisecond)
+		}
+	},
+}
+
+// listSlowFollowers returns the last count members, which are at different sites and neither leaders nor relays.
+func (r *livenessRun) listSlowFollowers(count int) (followers []*node) {
+	for _, member := range slices.Backward(r.nodes) {
+		if len(followers) < count && !slices.ContainsFunc(followers, func(other *node) bool { return other.site == member.site }) {
+			followers = append(followers, member)
+		}
+	}
+	return followers
+}
+
+// capFollowers leaves count followers one core, whose CPU times are scaled by cpuPercent.
+func (r *livenessRun) capFollowers(count, cpuPercent int) {
+	for _, member := range r.listSlowFollowers(count) {
+		member.host = r.newHost(1, cpuPercent)
+	}
+}
+
+func (r *livenessRun) pauseFollowers(count int, pausedFraction float64, meanPause time.Duration) {
+	for _, member := range r.listSlowFollowers(count) {
+		r.pauseRepeatedly(member, pausedFraction, meanPause)
+	}
+}
+
+// pauseRepeatedly withholds pausedFraction of the time from member, as the other tenants of a host do.
+func (r *livenessRun) pauseRepeatedly(member *node, pausedFraction float64, meanPause time.Duration) {
+	pause := time.Duration(r.random.ExpFloat64() * float64(meanPause))
+	if !member.process.isPaused {
+		member.process.pauseFor(pause)
+	}
+	gap := time.Duration(r.random.ExpFloat64() * float64(meanPause) * (1 - pausedFraction) / pausedFraction)
+	r.scheduleAfter(pause+gap, func() { r.pauseRepeatedly(member, pausedFraction, meanPause) })
+}
+
+// runSlowHosts runs the load of light clients for duration after slowDown, and until its calls have ended.
+func runSlowHosts(memberCount int, seed uint64, duration time.Duration, slowDown func(*livenessRun)) *livenessRun {
+	r := newLivenessRun(&Strategy{
+		Seed: seed, MemberCount: memberCount, RequestRate: 2000, IsLoadSkewed: true, LightClients: true, LinkMegabits: 1000, DurationMs: int(duration.Milliseconds()),
+		Stress: &Stress{CPUPercent: loadedHostPercent, MemberCores: 4, TimeoutMs: 10_000},
+	}, Trace{})
+	if *isStressTraced {
+		r.config.Trace = os.Stdout
+	}
+	r.startCouncil()
+	r.startAttack()
+	slowDown(r)
+	r.runFor(duration + 500*time.Millisecond)
+	return r
+}
+
+// listCallsByWait returns the calls of the load from startOffset on, the shortest wait first.
+func (r *livenessRun) listCallsByWait(startOffset time.Duration) []*call {
+	calls := filter(r.load.calls, func(sent *call) bool {
+		return sent.sentAt >= r.startedAt+startOffset && sent.sentAt < r.stress.loadEndsAt
+	})
+	slices.SortStableFunc(calls, func(a, b *call) int { return cmp.Compare(r.measureWait(a), r.measureWait(b)) })
+	return calls
+}
+
+// measureWorstSiteWait returns the highest percentile of any site's waits. calls is in their order.
+func (r *livenessRun) measureWorstSiteWait(calls []*call, percentile int) (worst time.Duration) {
+	for site := range r.network.siteCount {
+		local := filter(calls, func(sent *call) bool { return sent.client.site == site })
+		worst = max(worst, r.measureWait(local[(len(local)-1)*percentile/100]))
+	}
+	return worst
+}
+
+func isRemoteCall(sent *call) bool {
+	return sent.firstMember != nil && sent.firstMember.site != sent.client.site
+}
+
+// BenchmarkSlowHosts reports simulated figures, for the whole load and for its second half.
+func BenchmarkSlowHosts(b *testing.B) {
+	const duration = 10 * time.Second
+	for _, name := range listKeys(slowHostScenarios) {
+		b.Run(name, func(b *testing.B) {
+			r := runSlowHosts(cmp.Or(*stressMemberCount, 31), *stressSeed, duration, slowHostScenarios[name])
+			calls := r.listCallsByWait(0)
+			for permille := 985; permille < 1000; permille++ {
+				sent := calls[len(calls)*permille/1000]
+				fmt.Printf("at %s from site %d to %s at site %d: %s\n", roundDuration(sent.sentAt-r.startedAt), sent.client.site, sent.firstMember, sent.firstMember.site, sent.describeStages())
+			}
+			var maxLag uint64
+			for _, member := range r.nodes {
+				maxLag = max(maxLag, r.load.committedHeight-member.process.store.Tip().Header.Height)
+			}
+			b.ReportMetric(float64(r.measureWorstSiteWait(calls, 50).Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(r.measureWorstSiteWait(calls, 99).Milliseconds()), "p99-ms")
+			b.ReportMetric(float64(r.measureWorstSiteWait(r.listCallsByWait(duration/2), 99).Milliseconds()), "late-p99-ms")
+			b.ReportMetric(float64(r.measureWait(calls[len(calls)-1]).Milliseconds()), "p100-ms")
+			b.ReportMetric(100*float64(len(filter(calls, isRemoteCall)))/float64(len(calls)), "%remote")
+			b.ReportMetric(float64(r.load.submissionCount)/float64(len(r.load.calls)), "submissions/call")
+			b.ReportMetric(float64(r.load.queryCount)/float64(len(r.load.calls)), "queries/call")
+			b.ReportMetric(float64(maxLag), "blocks-behind")
+			b.ReportMetric(float64(r.result.Coverage[CounterBulkSync]), "catch-ups")
+			b.ReportMetric(float64(r.status.View), "view-changes")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
