@@ -33,7 +33,7 @@ func (c *Core) executeChain(target signer.BlockID) ([]*blockNode, error) {
 	parent := c.tree.root
 	for _, node := range chain {
 		if node.frontier == nil && node.invalid == nil {
-			if node.needsPreverify() || c.executedCost >= state.MaxBlockCost {
+			if c.needsPreverify(node) || c.executedCost >= state.MaxBlockCost {
 				return nil, errUnavailable
 			}
 			if !c.execute(parent, node) {
@@ -70,14 +70,14 @@ func (c *Core) findLast(chain []*blockNode) *blockNode {
 	return chain[len(chain)-1]
 }
 
-func (n *blockNode) needsPreverify() bool {
+func (c *Core) needsPreverify(n *blockNode) bool {
 	return n.body == nil && n.frontier == nil && n.invalid == nil &&
-		(!n.skipsSignatures && len(n.block.Entries) >= minPreverifiedCount || state.MayHoldChangeSet(n.block.Entries))
+		(!n.skipsSignatures && len(n.block.Entries) >= minPreverifiedCount || c.machine.MayHoldChangeSet(n.block.Entries))
 }
 
 // requestBody has the caller verify a block's client signatures, if it has room for the work.
 func (c *Core) requestBody(node *blockNode) {
-	if node.needsPreverify() && !node.isPreverifying && c.preverifyCount < MaxPreverifyCount {
+	if !node.isPreverifying && c.preverifyCount < MaxPreverifyCount && c.needsPreverify(node) {
 		node.isPreverifying = true
 		c.preverifyCount++
 		c.effects.StartPreverify(node.block)

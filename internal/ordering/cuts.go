@@ -84,6 +84,9 @@ func (o *Orderer) getLowestHeight() uint64 {
 	return min(tipHeight, max(o.view.cuts.getAcceptedHeight()+1, tipHeight-min(tipHeight, acceptWindow)))
 }
 
+// getMaxHeldHeight returns that of the highest cut that the member keeps.
+func (o *Orderer) getMaxHeldHeight() uint64 { return o.core.Tip().Height + 2*consensus.VoteWindow }
+
 // iterateCuts yields the held cuts that are within acceptWindow, lowest first.
 func (o *Orderer) iterateCuts(yield func(*heldCut) bool) {
 	cuts := &o.view.cuts
@@ -106,7 +109,7 @@ func (o *Orderer) isNamed(entry wire.Entry) bool {
 func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
 	cuts, tipHeight := &o.view.cuts, o.core.Tip().Height
 	held := cuts.held[cut.Height]
-	if cut.Height < tipHeight || cut.Height > tipHeight+2*consensus.VoteWindow || cuts.fault != "" && held != nil ||
+	if cut.Height < tipHeight || cut.Height > o.getMaxHeldHeight() || cuts.fault != "" && held != nil ||
 		held != nil && held.message.Signature == cut.Signature {
 		return
 	}

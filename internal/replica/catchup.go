@@ -18,13 +18,13 @@ const (
 	maxFetchedEpochCount = 2
 )
 
-// needsBulkSync reports that a verified commit QC is out of reach of fetching. The execution
-// of blocks that the member holds has no timeout, since bulk catch-up would discard its results.
+// needsBulkSync reports that a verified commit QC is out of reach of fetching. The execution of blocks that the
+// member holds has no timeout, since bulk catch-up would discard its results, unless the peers are outrunning it.
 func (r *Replica) needsBulkSync() bool {
 	fetcher, committed := &r.fetcher, r.core.Tip().Height
 	if r.core.CertifiedHeight() == committed || r.core.HoldsNextCommit() || r.orderer.IsBuilding(r.core.CertifiedHeight()) {
 		fetcher.blockedSince = 0
-		return false
+		return r.isOutrun() && r.now >= fetcher.bulkSyncAllowedAt
 	}
 	if fetcher.blockedSince == 0 || fetcher.blockedHeight != committed {
 		fetcher.blockedSince, fetcher.blockedHeight = r.now, committed
@@ -32,6 +32,14 @@ func (r *Replica) needsBulkSync() bool {
 	isFarBehind := r.core.CertifiedHeight() > committed+consensus.HistoryWindow ||
 		r.peers.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool { return heartbeat.Epoch > r.core.Epoch()+maxFetchedEpochCount })
 	return r.now >= fetcher.bulkSyncAllowedAt && (isFarBehind || r.now-fetcher.blockedSince > bulkSyncDelay)
+}
+
+// isOutrun reports that a commit QC and an honest peer's log are beyond the blocks that peers keep for fetching.
+// The QC alone does not show that, since all members may be replaying its blocks from their WALs.
+func (r *Replica) isOutrun() bool {
+	maxHeight := r.core.Tip().Height + consensus.HistoryWindow
+	return r.core.CertifiedHeight() > maxHeight &&
+		r.peers.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool { return heartbeat.CommittedHeight > maxHeight })
 }
 
 // RequestBulkSync makes the replica call Host.StartBulkSync, unless it is already catching up.

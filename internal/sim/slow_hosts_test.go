@@ -7,6 +7,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // loadedHostPercent gives a follower at 2,000 requests a second about the CPU time that it needs with their redemptions.
@@ -125,4 +129,26 @@ func BenchmarkSlowHosts(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 		})
 	}
+}
+
+// Its peers serve every block in time, so no fetch ever times out.
+func TestMemberThatItsPeersOutrunCatchesUpInBulk(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	slow := s.nodes[3]
+	slow.entryDelay = 200 * time.Millisecond
+	s.dropMessages(func(_, to *node, message wire.Message) bool {
+		_, isCut := message.(*wire.Cut)
+		return to == slow && isCut
+	})
+	// An administrator's review takes a fetched block to the verifier.
+	s.repeat(10*time.Millisecond, func() bool {
+		review := &certificate.Request{Kind: certificate.RequestReview, Target: s.createAction(s.clients.engineers[0]).AsTarget()}
+		s.submit(s.signRequest(review, s.clients.reviewer), s.nodes[0])
+		return true
+	})
+	isBehind := func() bool { return s.checker.getTip().Height > getStatus(slow).Height+consensus.HistoryWindow*5/4 }
+	s.runUntil(time.Minute, func() bool { return isBehind() || s.result.Coverage[CounterBulkSync] > 0 })
+	s.require(s.checker.getTip().Height > consensus.HistoryWindow, "fetching to continue within HistoryWindow")
+	s.require(s.result.Coverage[CounterBulkSync] == 1, "bulk catch-up beyond HistoryWindow")
 }

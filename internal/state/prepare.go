@@ -92,11 +92,16 @@ func (e *executor) tryChangeSetOnce(encoded []byte, proposedAt uint64) (*changeR
 	return &result, nil
 }
 
-// MayHoldChangeSet reports whether Preverify can take long for entries, however few they are.
-func MayHoldChangeSet(entries [][]byte) bool {
+// MayHoldChangeSet reports whether Preverify can take long for entries, however few they are. Only an administrator's requests have a precheck.
+func (m *Machine) MayHoldChangeSet(entries [][]byte) bool {
+	directory := m.Directory()
 	return slices.ContainsFunc(entries, func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
-		return err == nil && mayHoldChangeSet(summary.RequestKind)
+		if err != nil || !mayHoldChangeSet(summary.RequestKind) {
+			return false
+		}
+		principal, found := directory.FindPrincipal(string(summary.Principal))
+		return found && principal.HasRole(certificate.RoleAdministrator)
 	})
 }
 

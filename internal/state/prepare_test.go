@@ -26,10 +26,21 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 			h.leader.Build(nil, blockContext, []*Input{input})
 			require.Value(h.voter.Execute(nil, blockContext, body))
 		})
-		if count > maxAllocationCount || !MayHoldChangeSet(entries) || body.ChangeSetCost() == 0 {
+		if count > maxAllocationCount || !h.voter.MayHoldChangeSet(entries) || body.ChangeSetCost() == 0 {
 			t.Errorf("%s: Build and Execute allocate %.0f times, expected at most %d", name, count, maxAllocationCount)
 		}
 		h.review("admin-1", h.submitInput(input, reviewRequired), true, reviewed)
+	}
+}
+
+// A member that lags would otherwise verify every signature of each certified block with an ordinary review.
+func TestOnlyTheReviewOfAnAdministratorMayHoldAChangeSet(t *testing.T) {
+	h := newHarness(t)
+	proposal := h.submit("admin-0", newGovernanceRequest(putResource("dam", map[string]any{"a": 1})), reviewRequired)
+	for reviewer, expected := range map[string]bool{"admin-1": true, "lead": false} {
+		_, entries := h.leader.Build(nil, h.getNextContext(blockInterval), []*Input{h.sign(reviewer, newReview(proposal, true))})
+		require.Equal(t, "the review of "+reviewer+" is in the block", len(entries) > 0, true)
+		require.Equal(t, "MayHoldChangeSet for "+reviewer, h.voter.MayHoldChangeSet(entries), expected)
 	}
 }
 
