@@ -14,9 +14,12 @@ import (
 // handleAnswers verifies and records the call's answers. Values or an error end the call.
 func (c *Client) handleAnswers(call *call) ([]any, error) {
 	c.mutex.Lock()
-	answers := call.answers
+	answers, agreedValues := call.answers, call.agreedValues
 	call.answers = nil
 	c.mutex.Unlock()
+	if agreedValues != nil {
+		return agreedValues, nil
+	}
 	for _, answer := range answers {
 		if answer.entry != nil {
 			answer.value, answer.err = c.verifyAnswer(call, answer)

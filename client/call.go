@@ -20,12 +20,16 @@ type call struct {
 	request   *certificate.Request
 	encoded   []byte
 	startRead func(*failover.Attempt)
+	// frameRead is nil unless the read uses query frames.
+	frameRead *frameRead
 
 	// unrefusedStreams has an element for each copy of a submission that was written to a stream and not refused.
 	unrefusedStreams []*stream
 	stages           stageTimes
 	answers          []answer
 	hint             error
+	// agreedValues is the result, if the answer to a query frame has ended the call.
+	agreedValues []any
 }
 
 // answer ends an attempt. It has an error, an unverified entry with its header, or a read's value.
@@ -65,6 +69,9 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 	for {
 		select {
 		case <-call.wakeup:
+			if call.frameRead != nil {
+				c.sendQueryFrames(call)
+			}
 			if values, err := c.handleAnswers(call); values != nil || err != nil {
 				return values, err
 			}
@@ -103,6 +110,9 @@ func (c *Client) finishCall(call *call) {
 	defer c.mutex.Unlock()
 	for _, s := range call.unrefusedStreams {
 		delete(s.repeatedCalls, call.route.GetTag())
+	}
+	if call.frameRead != nil {
+		c.abandonQueryFrames(call.frameRead)
 	}
 	c.router.FinishCall(&call.route, time.Now())
 }

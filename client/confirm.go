@@ -46,7 +46,6 @@ type confirmer struct {
 	// round is the one in progress, which all calls share, or nil.
 	round     *confirmationRound
 	refresher refresher
-	streams   map[*endpoint]*confirmStream
 }
 
 // confirmationRound follows the membership changes until the members confirm the latest.

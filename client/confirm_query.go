@@ -52,7 +52,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 		if err != nil {
 			return trustroot.Answer{}, err
 		}
-		return c.queryNextMembership(ctx, e, council, false)
+		return c.queryNextMembership(ctx, e, council)
 	}
 	c.updateEndpoints() // a concurrent Follow may not have done so yet
 	c.mutex.Lock()
@@ -64,7 +64,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 	if len(poll.Members) == 0 {
 		return nil, fmt.Errorf("membership %d has none of Options.Members", council.Membership().Sequence())
 	}
-	if !c.isRetired(council.Membership()) && !reports.HasSuccessor(council) && c.queryNearestMembers(ctx, council, false) {
+	if !c.isRetired(council.Membership()) && !reports.HasSuccessor(council) && c.queryNearestMembers(ctx, council) {
 		return council, nil
 	}
 	poll.IsRetired = c.isRetired(council.Membership())
@@ -76,7 +76,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 
 // queryNearestMembers reports whether the nearest f + 1 members are current and know of no
 // successor. A trustroot.Poll ends on such answers, so the other members need not be asked.
-func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.Council, usesStreams bool) bool {
+func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.Council) bool {
 	timeout := nearestQueryTimeout
 	c.mutex.Lock()
 	if c.isConfirmed(ConfirmationLifetime) {
@@ -86,14 +86,22 @@ func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.C
 	c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isCurrent, _ := takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (bool, claim, error) {
-		answer, err := c.queryNextMembership(ctx, e, council, usesStreams)
+	plan := queryPlan{needsAgreement: true, frameQuery: encodeQueryFrame(council)}
+	isCurrent, _ := takeFirst(runQuery(ctx, c, plan, func(ctx context.Context, e *endpoint) (bool, claim, error) {
+		answer, err := c.queryNextMembership(ctx, e, council)
 		if answer.Next != nil {
 			return false, claimNothing, err
 		}
-		return answer.IsCurrent, claim(fmt.Sprint("current ", answer.IsCurrent)), err
+		return answer.IsCurrent, makeCurrentClaim(answer.IsCurrent), err
 	}))
 	return isCurrent
+}
+
+func makeCurrentClaim(isCurrent bool) claim {
+	if isCurrent {
+		return "current"
+	}
+	return "not current"
 }
 
 // countCurrentMembers asks each of endpoints once, and returns how many are current and know of no successor.
@@ -104,7 +112,7 @@ func (c *Client) countCurrentMembers(council *certificate.Council, endpoints []*
 	var queries sync.WaitGroup
 	for _, e := range endpoints {
 		queries.Go(func() {
-			if answer, err := c.queryNextMembership(ctx, e, council, false); err == nil && answer.IsCurrent {
+			if c.isMemberCurrent(ctx, e, council) {
 				currentCount.Add(1)
 			}
 		})
@@ -113,11 +121,28 @@ func (c *Client) countCurrentMembers(council *certificate.Council, endpoints []*
 	return int(currentCount.Load())
 }
 
+// isMemberCurrent reports whether one member is current and knows of no successor.
+func (c *Client) isMemberCurrent(ctx context.Context, e *endpoint, council *certificate.Council) bool {
+	type result struct{ isCurrent, isAnswered bool }
+	results := make(chan result, 1)
+	c.sendQueryFrame(e, e.frames.Load(), encodeQueryFrame(council), func(isCurrent, isAnswered bool) { results <- result{isCurrent, isAnswered} })
+	select {
+	case received := <-results:
+		if received.isAnswered {
+			return received.isCurrent
+		}
+	case <-ctx.Done():
+		return false
+	}
+	answer, err := c.queryNextMembership(ctx, e, council)
+	return err == nil && answer.IsCurrent
+}
+
 // queryNextMembership asks one member for the successor of the membership of council.
-func (c *Client) queryNextMembership(ctx context.Context, e *endpoint, council *certificate.Council, usesStream bool) (trustroot.Answer, error) {
+func (c *Client) queryNextMembership(ctx context.Context, e *endpoint, council *certificate.Council) (trustroot.Answer, error) {
 	request := trustroot.NewRequest(council)
 	request.OmitHeader = true
-	response, err := c.sendCouncilRequest(ctx, e, council, request, usesStream)
+	response, err := c.sendCouncilRequest(ctx, e, council, request)
 	if err != nil {
 		return trustroot.Answer{}, err
 	}

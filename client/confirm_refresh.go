@@ -98,12 +98,10 @@ func (c *Client) runRefresh() {
 	c.mutex.Lock()
 	finished, council, startedAt := r.next, c.Council(), time.Now()
 	defer close(finished)
-	// A process that redeems once, or rarely, would open each stream for a single query.
-	usesStreams := startedAt.Sub(r.startedAt) < confirmStreamLifetime
 	r.next, r.startedAt = nil, startedAt
 	hasEndpoints, ctx := council.Membership() == c.membership, c.membershipLifetime
 	c.mutex.Unlock()
-	if hasEndpoints && c.queryNearestMembers(ctx, council, usesStreams) {
+	if hasEndpoints && c.queryNearestMembers(ctx, council) {
 		c.recordDuration(&r.refreshDuration, startedAt)
 		c.recordRenewal(council, startedAt)
 	}

@@ -4,21 +4,17 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
-	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 // updateEachMillisecond calls UpdateCouncil for 200 ms, and returns the longest wait.
@@ -60,13 +56,11 @@ func TestConfirmationsOfAGatewayArePacedAndOverlap(t *testing.T) {
 	}
 }
 
-const confirmStreamPath = bulwarkv1connect.CouncilServiceConfirmStreamProcedure
-
-// connectDevice returns a client that has made enough confirmations to use streams, and its counts of calls and of queries on streams.
+// connectDevice returns a client that is connected to its pool, and its counts of calls and of query frames.
 func connectDevice(t *testing.T, council *apitest.Council, dial func(context.Context, certificate.Member) (net.Conn, error)) (c *client.Client, callCount, streamedCount *atomic.Int64) {
 	callCount, streamedCount = new(atomic.Int64), new(atomic.Int64)
 	c = client.New(council.Pinned, client.Options{Site: apitest.HomeSite, Dial: dial, OnCall: func(procedure string) {
-		if procedure == confirmStreamPath {
+		if procedure == client.QueryFrameProcedure {
 			streamedCount.Add(1)
 		} else {
 			callCount.Add(1)
@@ -80,7 +74,7 @@ func connectDevice(t *testing.T, council *apitest.Council, dial func(context.Con
 	return c, callCount, streamedCount
 }
 
-func TestDeviceConfirmsOnStreamsBeyondTheirLifetime(t *testing.T) {
+func TestDeviceConfirmsByQueryFramesBeyondTheIdleTimeouts(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		c, callCount, streamedCount := connectDevice(t, council, council.Dial)
 		callCount.Store(0)
@@ -125,28 +119,24 @@ func TestOpenStreamsOfMembersWithoutARecentBlockConfirmNothing(t *testing.T) {
 	})
 }
 
-func TestFaultyConfirmStreamsDelayNoConfirmationForLong(t *testing.T) {
-	type stream = connect.BidiStream[bulwarkv1.GetCouncilRequest, bulwarkv1.GetCouncilResponse]
+func declineQuery(_ []byte, send func([]byte)) { send(nil) }
+
+func TestFaultyQueryFramesDelayNoConfirmationForLong(t *testing.T) {
 	for name, test := range map[string]struct {
 		faultyCount int
-		handler     http.Handler
+		handler     queryframe.Handler
 	}{
-		"an earlier release": {4, http.NotFoundHandler()},
-		"silent": {1, connect.NewBidiStreamHandler(confirmStreamPath, func(ctx context.Context, _ *stream) error {
-			<-ctx.Done()
-			return nil
-		})},
-		"unsolicited answers": {1, connect.NewBidiStreamHandler(confirmStreamPath, func(_ context.Context, s *stream) (err error) {
-			for err == nil {
-				err = s.Send(new(bulwarkv1.GetCouncilResponse))
-				time.Sleep(time.Millisecond)
-			}
-			return err
-		})},
+		"declined":  {4, declineQuery},
+		"malformed": {4, func(_ []byte, send func([]byte)) { send([]byte{0xff}) }},
+		"silent":    {1, func([]byte, func([]byte)) {}},
+		"unsolicited answers": {1, func(_ []byte, send func([]byte)) {
+			send(nil)
+			send(nil)
+		}},
 	} {
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 			for _, member := range council.Members[:test.faultyCount] {
-				member.SetFault(apitest.Fault{HandlerPath: confirmStreamPath, Handler: test.handler})
+				member.SetFault(apitest.Fault{QueryHandler: test.handler})
 			}
 			c, _, _ := connectDevice(t, council, council.Dial)
 			if longest := updateEachMillisecond(t, c); longest > 500*time.Millisecond {
@@ -172,10 +162,10 @@ func TestSlowRedemptionsSpaceTheConfirmations(t *testing.T) {
 	})
 }
 
-// Calls cost several times as much as queries on a stream, and all streams fail when a site is cut off.
-func TestDeviceReturnsToStreamsSoonAfterTheyFail(t *testing.T) {
+// Calls cost several times as much as query frames.
+func TestDeviceReturnsToQueryFramesAfterTheyFail(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		setAllFaults(council, apitest.Fault{HandlerPath: confirmStreamPath, Handler: http.NotFoundHandler()})
+		setAllFaults(council, apitest.Fault{QueryHandler: declineQuery})
 		c, callCount, _ := connectDevice(t, council, council.Dial)
 		setAllFaults(council, apitest.Fault{})
 		time.Sleep(2 * time.Second)

@@ -52,18 +52,13 @@ func (c *Client) fetchCouncil(ctx context.Context, e *endpoint) (*certificate.Ce
 // callGetCouncil asks for the transitions after council. Of a member whose TLS key has
 // changed it returns only those: an unauthenticated answer supports nothing else.
 func (c *Client) callGetCouncil(ctx context.Context, e *endpoint, council *certificate.Council) (*bulwarkv1.GetCouncilResponse, error) {
-	return c.sendCouncilRequest(ctx, e, council, trustroot.NewRequest(council), false)
+	return c.sendCouncilRequest(ctx, e, council, trustroot.NewRequest(council))
 }
 
-// sendCouncilRequest is callGetCouncil for request. With usesStream it makes a call only if the member's confirmStream fails.
-func (c *Client) sendCouncilRequest(ctx context.Context, e *endpoint, council *certificate.Council, request *bulwarkv1.GetCouncilRequest, usesStream bool) (response *bulwarkv1.GetCouncilResponse, err error) {
+// sendCouncilRequest is callGetCouncil for request.
+func (c *Client) sendCouncilRequest(ctx context.Context, e *endpoint, council *certificate.Council, request *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
 	askedAt := time.Now()
-	if usesStream {
-		response, err = c.streamQuery(ctx, e, request)
-	}
-	if !usesStream || errors.Is(err, errConfirmStreamEnded) {
-		response, err = e.getService().GetCouncil(ctx, request)
-	}
+	response, err := e.getService().GetCouncil(ctx, request)
 	if err == nil {
 		c.recordClocks(e, askedAt, response)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/resolver"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 // earlyDialLifetime is the time after which an unused early connection is closed.
@@ -30,7 +31,7 @@ type dialer struct {
 }
 
 type dialResult struct {
-	conn      net.Conn
+	conn      nonblock.Conn
 	roundTrip time.Duration
 	err       error
 }
@@ -69,7 +70,7 @@ func (d *dialer) dialOnce() dialResult {
 	if err != nil {
 		return dialResult{err: err}
 	}
-	owned := &ownedConn{Conn: conn, dialer: d, unregister: context.AfterFunc(d.lifetime, func() { conn.Close() }), openedAt: time.Now()}
+	owned := &ownedConn{Conn: nonblock.Wrap(conn), dialer: d, unregister: context.AfterFunc(d.lifetime, func() { conn.Close() }), openedAt: time.Now()}
 	d.connections.Store(owned, nil)
 	return dialResult{conn: owned, roundTrip: time.Since(*dialedAt.Load())}
 }
@@ -113,7 +114,7 @@ func (d *dialer) listSilentConnections(since time.Time) (silent []*ownedConn) {
 
 // ownedConn is a connection that closes with its endpoint.
 type ownedConn struct {
-	net.Conn
+	nonblock.Conn
 	dialer     *dialer
 	unregister func() bool
 	openedAt   time.Time

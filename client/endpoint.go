@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/failover"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -37,6 +38,10 @@ type endpoint struct {
 	close func()
 	// isReplacing is set while ReplaceIfSilent tests a new connection.
 	isReplacing atomic.Bool
+	// frames is the latest connection, or nil if that takes no query frames.
+	frames atomic.Pointer[queryframe.ClientConn]
+	// queryCalledAt is the last time at which a query was a call to keep the connection open. It is guarded by Client.mutex.
+	queryCalledAt time.Time
 
 	// route is nil for an endpoint that the router does not use.
 	route *failover.Endpoint
@@ -47,8 +52,11 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 	dialer := &dialer{lifetime: lifetime, dial: func(ctx context.Context) (net.Conn, error) { return c.options.Dial(ctx, member) }}
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
-	transport := &http.Transport{
-		DialContext: func(_ context.Context, _, _ string) (net.Conn, error) {
+	protocols.SetUnencryptedHTTP2(true) // what net/http takes a queryframe.ClientConn for
+	tlsConfig.NextProtos = []string{queryframe.Protocol, "h2"}
+	e := &endpoint{client: c, member: member, dialer: dialer, close: cancel}
+	e.transport = &http.Transport{
+		DialTLSContext: func(_ context.Context, _, _ string) (net.Conn, error) {
 			result := dialer.takeConnection()
 			if result.err != nil {
 				return nil, result.err
@@ -57,23 +65,20 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 			if c.recordConnection(lifetime, member.Site, result.roundTrip); lifetime.Err() != nil {
 				return nil, errClosed
 			}
-			return result.conn, nil
+			return e.startTLS(result.conn, tlsConfig)
 		},
-		TLSClientConfig:     tlsConfig,
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     idleTimeout,
-		MaxConnsPerHost:     1,
-		DisableCompression:  true,
-		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: idleTimeout, PingTimeout: connectTimeout},
+		IdleConnTimeout:    idleTimeout,
+		MaxConnsPerHost:    1,
+		DisableCompression: true,
+		Protocols:          protocols,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: idleTimeout, PingTimeout: connectTimeout},
 	}
-	e := &endpoint{client: c, member: member, dialer: dialer, transport: transport, close: cancel}
 	e.getService = sync.OnceValue(func() bulwarkv1connect.CouncilServiceClient {
 		options := []connect.ClientOption{bulwarkv1.WithResponseLimits()}
 		if c.options.OnCall != nil {
 			options = append(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.reportCalls)))
 		}
-		return bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(transport), e.getURL(), options...)
+		return bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(e.transport), e.getURL(), options...)
 	})
 	return e
 }

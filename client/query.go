@@ -23,12 +23,14 @@ const (
 	claimAnswered claim = "answered"
 )
 
-// queryPlan has the fields of failover.ReadPlan, and one of its own.
+// queryPlan has the fields of failover.ReadPlan, and its own.
 type queryPlan struct {
 	needsAgreement, expectsAbsence bool
 	hedgeDelay                     time.Duration
 	// needsConfirmation makes runConfirmedQuery return no result of a council that seems halted.
 	needsConfirmation bool
+	// frameQuery, unless nil, is the result of encodeQueryFrame. Its answers replace those of ask, which must agree with makeCurrentClaim.
+	frameQuery []byte
 }
 
 // runQuery calls ask on members, best first and with hedging. It returns the
@@ -55,6 +57,9 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 				call.deliver(answer{attempt: a, value: value, claim: claim, err: convertError(err)})
 			}
 		}()
+	}
+	if plan.frameQuery != nil {
+		call.useQueryFrames(plan.frameQuery)
 	}
 	defer c.finishCall(call)
 	results, err := c.runCall(ctx, call)

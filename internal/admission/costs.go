@@ -12,6 +12,8 @@ const (
 	Unit = 1 << 10
 	// MessageCost covers one read above TLS.
 	MessageCost = Unit / 8
+	// QueryCost covers the answer to a query frame, and its write.
+	QueryCost = 2 * MessageCost
 	// FrameOverhead is the refund for the frames around a call or a message, at two reads each.
 	FrameOverhead = 4 * MessageCost
 	// TurnCost is that of a TLS handshake, and the most that one turn draws from a shared budget.

@@ -24,6 +24,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/api/submit"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
@@ -53,6 +54,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Wrap intercepts every HTTP request.
 	Wrap func(http.Handler) http.Handler
+	// WrapQueries intercepts every query frame.
+	WrapQueries func(queryframe.Handler) queryframe.Handler
 }
 
 // Server is the API of one member.
@@ -120,7 +123,7 @@ func (s *Server) Serve(ctx context.Context, socket net.Listener) error {
 		handler = s.config.Wrap(handler)
 	}
 	tlsConfig := s.keyring.NewServerConfig(s.getTransportKey)
-	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	tlsConfig.NextProtos = []string{queryframe.Protocol, "h2", "http/1.1"}
 	tlsConfig.SessionTicketsDisabled = true
 	server := listener.NewHTTPServer(ctx, handler, s.config.Logger)
 	var background sync.WaitGroup
@@ -131,7 +134,12 @@ func (s *Server) Serve(ctx context.Context, socket net.Listener) error {
 		<-ctx.Done()
 		_ = server.Close() // its only errors come from closing the listener
 	})
-	err := server.Serve(listener.New(socket, tlsConfig, s.connections, s.countSiteMembers))
+	port := listener.New(socket, tlsConfig, s.connections, s.countSiteMembers)
+	port.AnswerQuery = s.Queries.AnswerQueryFrame
+	if s.config.WrapQueries != nil {
+		port.AnswerQuery = s.config.WrapQueries(port.AnswerQuery)
+	}
+	err := server.Serve(port)
 	cancel()
 	background.Wait()
 	// The member closes the store next, so wait for its readers and admit no more.

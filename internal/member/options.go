@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/transport"
@@ -32,6 +33,8 @@ type Options struct {
 	Interceptor Interceptor
 	Observer    Observer
 	WrapAPI     func(http.Handler) http.Handler
+	// WrapQueries wraps the handler of the API's query frames.
+	WrapQueries func(queryframe.Handler) queryframe.Handler
 	// WrapStream wraps each catch-up stream that this member serves.
 	WrapStream func(net.Conn) net.Conn
 	// Ledger lets a test fill segments with few entries.

@@ -40,11 +40,15 @@ type Answer struct {
 // ReadAnswer verifies the first transition of a response to NewRequest(council).
 func ReadAnswer(council *certificate.Council, response *bulwarkv1.GetCouncilResponse) (Answer, error) {
 	if len(response.GetTransitions()) == 0 {
-		hasRecentHeader := response.GetHasRecentHeader() || len(response.GetCertifiedHeader()) > 0
-		return Answer{IsCurrent: response.GetIsVoting() && hasRecentHeader}, nil
+		return Answer{IsCurrent: IsCurrent(response)}, nil
 	}
 	next, err := extendCouncil(council, response.GetTransitions()[0])
 	return Answer{Next: next, later: response.GetTransitions()[1:]}, err
+}
+
+// IsCurrent is Answer.IsCurrent for a response without transitions.
+func IsCurrent(response *bulwarkv1.GetCouncilResponse) bool {
+	return response.GetIsVoting() && (response.GetHasRecentHeader() || len(response.GetCertifiedHeader()) > 0)
 }
 
 // Poll asks the members of one membership for its successor. It holds the rule by which

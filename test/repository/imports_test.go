@@ -41,27 +41,29 @@ func isUnderAny(importPath string, roots []string) bool {
 type layer struct{ packages, allowed string }
 
 const (
-	formatPackages    = "certificate internal/codec internal/merkle "
-	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin internal/resolver internal/failover "
-	statePackages     = formatPackages + "internal/state internal/policy "
-	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
-	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
-	storagePackages   = formatPackages + "internal/ledger/segment internal/ledger/logstore internal/disk "
-	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
-	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/deadline internal/mempool internal/ordering internal/relay internal/replica "
-	listenerPackages  = consensusPackages + "internal/roundrobin internal/mempool internal/admission internal/auth internal/wait internal/transport/nonblock proto/... "
-	serverPackages    = replicaPackages + ledgerPackages + "internal/admission internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
-	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
-	auditPackages     = clientPackages + ledgerPackages + "internal/changeset internal/audit/logrecord internal/audit/mirror internal/audit/export "
-	provisionPackages = clientPackages + statePackages + signerPackages + storagePackages + "internal/provision/... internal/member/memberdir examples/policy "
-	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/enrollment internal/doctor internal/governance internal/notify internal/supervisor internal/cli/... "
+	formatPackages     = "certificate internal/codec internal/merkle "
+	queryFramePackages = "internal/queryframe internal/transport/nonblock "
+	keyPackages        = formatPackages + "keys internal/disk "
+	clientPackages     = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin internal/resolver internal/failover " + queryFramePackages
+	statePackages      = formatPackages + "internal/state internal/policy "
+	signerPackages     = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
+	consensusPackages  = statePackages + signerPackages + "internal/consensus/... "
+	storagePackages    = formatPackages + "internal/ledger/segment internal/ledger/logstore internal/disk "
+	ledgerPackages     = statePackages + storagePackages + "internal/ledger/... internal/wait "
+	replicaPackages    = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/deadline internal/mempool internal/ordering internal/relay internal/replica "
+	listenerPackages   = consensusPackages + "internal/roundrobin internal/mempool internal/admission internal/auth internal/wait proto/... " + queryFramePackages
+	serverPackages     = replicaPackages + ledgerPackages + "internal/admission internal/api/... internal/auth internal/describe proto/... " + queryFramePackages
+	memberPackages     = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
+	auditPackages      = clientPackages + ledgerPackages + "internal/changeset internal/audit/logrecord internal/audit/mirror internal/audit/export "
+	provisionPackages  = clientPackages + statePackages + signerPackages + storagePackages + "internal/provision/... internal/member/memberdir examples/policy "
+	toolPackages       = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/enrollment internal/doctor internal/governance internal/notify internal/supervisor internal/cli/... "
 )
 
 // layers lists every package of the product, lowest first.
 var layers = []layer{
 	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/resolver internal/supervisor internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
+	{"internal/queryframe", queryFramePackages},
 	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"internal/trustroot", formatPackages + "internal/auth internal/wait proto/..."},
 	{"keys internal/enrollment internal/member/memberdir internal/pinfile", keyPackages},

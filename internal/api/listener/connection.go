@@ -14,7 +14,7 @@ import (
 // Connection is a client's socket below TLS. It is not read while it is in debt,
 // so a flood waits in its sender's socket.
 type Connection struct {
-	net.Conn
+	nonblock.BufferedConn
 	listener *Listener
 	// lifetime ends with Close.
 	lifetime context.Context
@@ -39,7 +39,8 @@ type Connection struct {
 }
 
 func newConnection(listener *Listener, conn net.Conn) *Connection {
-	c := &Connection{Conn: nonblock.Wrap(conn), listener: listener, isRemote: isRemote(conn), drawing: make(Semaphore, 1), credit: admission.NewCredit(time.Now())}
+	c := &Connection{listener: listener, isRemote: isRemote(conn), drawing: make(Semaphore, 1), credit: admission.NewCredit(time.Now())}
+	c.Conn = nonblock.Wrap(conn)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c
 }

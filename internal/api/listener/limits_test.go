@@ -1,14 +1,12 @@
 package listener
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"net"
 	"net/http/httptest"
 	"net/netip"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -117,19 +115,6 @@ func TestEvictedConnectionLeavesTheQueues(t *testing.T) {
 			t.Error("a closed connection drew ten seconds of the shared budget")
 		}
 	})
-}
-
-func TestStreamsAreCountedHoweverTheirFramesAreSplit(t *testing.T) {
-	input := slices.Concat([]byte(http2Preface), []byte{0, 0, 0, 4, 0, 0, 0, 0, 0}, bytes.Repeat([]byte{0, 0, 3, 1, 4, 0, 0, 0, 1, 1, 1, 1}, 5))
-	for size := 1; size <= len(input); size++ {
-		counter, count := streamCounter{skipCount: len(http2Preface)}, 0
-		for part := range slices.Chunk(input, size) {
-			count += counter.countStreams(part)
-		}
-		if count != 5 {
-			t.Errorf("counted %d streams in reads of %d bytes, expected 5", count, size)
-		}
-	}
 }
 
 func newReadCall(t *testing.T, accounts admission.Accounts, listener *Listener, principal string) *Call {

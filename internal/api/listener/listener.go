@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
@@ -25,6 +26,9 @@ import (
 // can keep another out by holding them.
 type Listener struct {
 	net.Listener
+	// AnswerQuery must be set before Accept if the TLS configuration offers queryframe.Protocol.
+	AnswerQuery queryframe.Handler
+
 	reads                        readGate
 	tlsConfig                    *tls.Config
 	gauge                        prometheus.Gauge

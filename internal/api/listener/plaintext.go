@@ -5,64 +5,59 @@ import (
 	"net"
 
 	"github.com/bulwark-council/bulwark/internal/admission"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 )
-
-const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
 // plaintextConn is a connection above TLS. HTTP/2 reads each frame from it separately,
 // so it charges for frames, and stops between them: one TLS record can open 250 calls.
 type plaintextConn struct {
 	// Conn hides the methods from which net/http would infer TLS.
 	net.Conn
-	closeWrite func() error
-	metered    *Connection
-	streams    streamCounter
+	tls     *tls.Conn
+	metered *Connection
+	streams queryframe.Scanner
+	// frames carries the plaintext. The first Read sets it, and net/http writes nothing before that.
+	frames net.Conn
 }
 
 func newPlaintextConn(metered *Connection, config *tls.Config) *plaintextConn {
 	conn := tls.Server(metered, config)
-	return &plaintextConn{conn, conn.CloseWrite, metered, streamCounter{skipCount: len(http2Preface)}}
+	return &plaintextConn{Conn: conn, tls: conn, metered: metered, streams: queryframe.NewClientScanner()}
 }
 
 func (c *plaintextConn) Read(buffer []byte) (int, error) {
 	if c.metered.Spend(c.metered.lifetime, admission.MessageCost) != nil {
 		return 0, net.ErrClosed
 	}
-	length, err := c.Conn.Read(buffer) // the first makes the handshake
+	if c.frames == nil {
+		c.frames = c.negotiateFrames()
+	}
+	length, err := c.frames.Read(buffer)
 	// A handler's own charge comes too late: net/http reads on before the handler runs.
 	if !c.metered.IsSigned.Load() {
-		c.metered.AddCredit(-admission.TurnCost * c.streams.countStreams(buffer[:length]))
+		c.metered.AddCredit(-admission.TurnCost * c.streams.CountStreams(buffer[:length]))
 	}
 	return length, err
 }
 
-// CloseWrite lets HTTP/1.1 deliver an error before it closes a connection with unread input.
-func (c *plaintextConn) CloseWrite() error { return c.closeWrite() }
-
-// streamCounter follows the frame boundaries of HTTP/2. To it, the text of
-// HTTP/1.1 is a few long frames of unknown types.
-type streamCounter struct {
-	header    []byte
-	skipCount int
-}
-
-// countStreams returns the number of HEADERS frames whose frame header ends in data.
-func (s *streamCounter) countStreams(data []byte) (count int) {
-	const headerSize, typeHeaders = 9, 1
-	for len(data) > 0 {
-		if s.skipCount > 0 {
-			skipped := min(s.skipCount, len(data))
-			s.skipCount, data = s.skipCount-skipped, data[skipped:]
-			continue
-		}
-		s.header, data = append(s.header, data[0]), data[1:]
-		if len(s.header) < headerSize {
-			continue
-		}
-		if s.header[3] == typeHeaders {
-			count++
-		}
-		s.skipCount, s.header = int(s.header[0])<<16|int(s.header[1])<<8|int(s.header[2]), s.header[:0]
+// negotiateFrames makes the handshake. After a failure, the result's Read returns its error.
+func (c *plaintextConn) negotiateFrames() net.Conn {
+	if c.tls.Handshake() != nil || c.tls.ConnectionState().NegotiatedProtocol != queryframe.Protocol {
+		return c.tls
 	}
-	return count
+	var send func([]byte)
+	frames := queryframe.NewServerConn(c.tls, &c.metered.BufferedConn, func(query []byte) error {
+		if c.metered.Spend(c.metered.lifetime, admission.QueryCost) != nil {
+			return net.ErrClosed
+		}
+		c.metered.listener.AnswerQuery(query, send)
+		return nil
+	})
+	send = frames.Send
+	return frames
 }
+
+func (c *plaintextConn) Write(data []byte) (int, error) { return c.frames.Write(data) }
+
+// CloseWrite lets HTTP/1.1 deliver an error before it closes a connection with unread input.
+func (c *plaintextConn) CloseWrite() error { return c.tls.CloseWrite() }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -56,6 +57,19 @@ func (b *Behavior) WrapAPI(inner http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		inner.ServeHTTP(&responseWriter{ResponseWriter: writer, behavior: b, request: request}, request)
 	})
+}
+
+// WrapQueries applies corrupt_responses and slow_responses to query frames.
+func (b *Behavior) WrapQueries(inner queryframe.Handler) queryframe.Handler {
+	return func(query []byte, send func([]byte)) {
+		inner(query, func(answer []byte) {
+			if b.findFault(faults.SlowResponses, faults.CorruptResponses) == nil {
+				send(answer)
+				return
+			}
+			go func() { send(b.distortResponse(context.Background(), answer)) }() // the connection's reader must not wait
+		})
+	}
 }
 
 type responseWriter struct {

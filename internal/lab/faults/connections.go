@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -29,12 +31,14 @@ const (
 	StalledCalls Pattern = "stalled_calls"
 	// Pings sends HTTP/2 pings.
 	Pings Pattern = "pings"
+	// QueryFrames sends confirmation queries without waiting for the answers.
+	QueryFrames Pattern = "query_frames"
 	// Reconnects only repeats the TLS handshake.
 	Reconnects Pattern = "reconnects"
 )
 
 // Patterns lists every pattern.
-var Patterns = []Pattern{PipelinedReads, StalledCalls, Pings, Reconnects}
+var Patterns = []Pattern{PipelinedReads, StalledCalls, Pings, QueryFrames, Reconnects}
 
 // reconnectDelay stands for the round trip of a new connection.
 const reconnectDelay = 10 * time.Millisecond
@@ -43,10 +47,8 @@ const reconnectDelay = 10 * time.Millisecond
 // until ctx ends. The key of member is pinned, so no other server gets the traffic.
 func FloodConnections(ctx context.Context, dial func(context.Context, certificate.Member) (net.Conn, error), member certificate.Member, pattern Pattern, count int) {
 	config := auth.NewClientConfig(member.TransportKey)
-	config.NextProtos = []string{"h2"}
-	if pattern == PipelinedReads {
-		config.NextProtos = []string{"http/1.1"}
-	}
+	protocols := map[Pattern]string{PipelinedReads: "http/1.1", QueryFrames: queryframe.Protocol}
+	config.NextProtos = []string{cmp.Or(protocols[pattern], "h2")}
 	opening, repeated := pattern.buildPayloads()
 	var group sync.WaitGroup
 	for range count {
@@ -82,7 +84,7 @@ func sendPayloads(conn *tls.Conn, opening, repeated []byte) {
 
 func (p Pattern) buildPayloads() (opening, repeated []byte) {
 	const typeHeaders, typeSettings, typePing, flagEndHeaders, maxStreamCount = 1, 4, 6, 4, 250
-	preface := appendFrame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), typeSettings, 0, 0, nil)
+	preface := appendFrame([]byte(queryframe.Preface), typeSettings, 0, 0, nil)
 	switch p {
 	case PipelinedReads:
 		call := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: member\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}",
@@ -90,6 +92,8 @@ func (p Pattern) buildPayloads() (opening, repeated []byte) {
 		return call, bytes.Repeat(call, 100)
 	case Pings:
 		return preface, bytes.Repeat(appendFrame(nil, typePing, 0, 0, make([]byte, 8)), 1000)
+	case QueryFrames:
+		return preface, bytes.Repeat(appendFrame(nil, queryframe.FrameType, 0, 0, nil), 1000)
 	case StalledCalls:
 		var headers []byte
 		for _, field := range [][2]string{

@@ -104,7 +104,7 @@ func RunAgent(ctx context.Context, input io.Reader, output io.Writer) error {
 	a := &agent{Behavior: behavior, directory: first.Directory, recorder: recorder, peerWatermarks: map[certificate.MemberID]watermark{}}
 	options := member.Options{
 		Directory: first.Directory, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
-		Interceptor: a, Observer: recorder, WallClock: a.ReadWallClock, WrapAPI: a.WrapAPI, WrapStream: a.WrapStream,
+		Interceptor: a, Observer: recorder, WallClock: a.ReadWallClock, WrapAPI: a.WrapAPI, WrapQueries: a.WrapQueries, WrapStream: a.WrapStream,
 	}
 	if err := joinNetwork(&options, first.NetworkPath, directory); err != nil {
 		return err

@@ -234,7 +234,7 @@ func (c *Council) startMember(description certificate.Member, machine *state.Mac
 	var err error
 	member.Server, err = api.NewServer(api.Config{
 		Self: member.ID, Council: c.latest.Load, Store: c.store, Machine: machine, Backend: member,
-		Keys: []ed25519.PrivateKey{c.chain.PrivateKey(description.TransportKey)}, Wrap: member.wrapHandler, Registerer: member.registry,
+		Keys: []ed25519.PrivateKey{c.chain.PrivateKey(description.TransportKey)}, Wrap: member.wrapHandler, WrapQueries: member.wrapQueries, Registerer: member.registry,
 		Logger: slog.New(slog.NewJSONHandler(&member.log, nil)),
 	})
 	c.checkError(err)

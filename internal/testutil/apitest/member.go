@@ -55,6 +55,8 @@ type Fault struct {
 	// Handler answers in place of the server: every call, or only those to HandlerPath.
 	Handler     http.Handler
 	HandlerPath string
+	// QueryHandler answers query frames in place of the server.
+	QueryHandler func(query []byte, send func(answer []byte))
 }
 
 // Member is one API server.
