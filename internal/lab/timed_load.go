@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -63,8 +64,8 @@ func (s *LoadShare) applyTo(total Load) Load {
 }
 
 // OfferTimedLoad offers share of total to members that TimedMembers runs with the same timeline, and checks
-// the responses. The summary covers only this machine's clients.
-func OfferTimedLoad(ctx context.Context, directory string, total *Load, share LoadShare, timeline Timeline) (*Summary, error) {
+// the responses. The summary covers only this machine's clients. With isProfiling it writes the load's CPU profile to directory.
+func OfferTimedLoad(ctx context.Context, directory string, total *Load, share LoadShare, timeline Timeline, isProfiling bool) (*Summary, error) {
 	c, err := newClientSide(share.applyTo(*total), directory)
 	if err != nil {
 		return nil, err
@@ -77,7 +78,13 @@ func OfferTimedLoad(ctx context.Context, directory string, total *Load, share Lo
 	}
 	// The clients must not reach the members of the next run.
 	defer time.AfterFunc(time.Until(timeline.End), c.closeClients).Stop()
-	if err := c.offerLoad(ctx); err != nil {
+	stopProfile := func() error { return nil }
+	if isProfiling {
+		if stopProfile, err = harness.StartProfile(directory); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(c.offerLoad(ctx), stopProfile()); err != nil {
 		return nil, err
 	}
 	retryTimeout := timeline.End.Sub(timeline.FaultsEnd) / 2

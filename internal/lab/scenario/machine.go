@@ -70,7 +70,10 @@ func (s *Series) measurePart(ctx context.Context, run *plannedRun, part *Part) (
 		machine := auditor.Auditor{Assignment: *s.Role.Auditor, Directory: directory, GeneratedCount: initialLog.RequestCount}
 		part.Audit, err = machine.Run(ctx, timeline.Start, timeline.FaultsEnd, timeline.End)
 	case len(s.Role.MemberIDs) == 0:
-		part.Load, err = lab.OfferTimedLoad(ctx, directory, &run.load, s.Role.Share, timeline)
+		part.Load, err = lab.OfferTimedLoad(ctx, directory, &run.load, s.Role.Share, timeline, s.IsProfiling)
+		if profile, readError := os.ReadFile(filepath.Join(directory, "cpu.pprof")); readError == nil {
+			err = errors.Join(err, os.WriteFile(s.getOutputPrefix(run)+"-cpu.pprof", profile, 0o600))
+		}
 	default:
 		logs = &lab.StoredLogs{Directory: directory, IDs: s.Role.MemberIDs}
 		if err := s.installLogs(ctx, initialLog, logs); err != nil {
