@@ -22,12 +22,6 @@ func (w *window) Release(route *failover.Call, now time.Time) {
 	w.slots.Release(route, now)
 }
 
-func (w *window) MarkOverloaded(latency, councilDelay time.Duration, now time.Time) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.slots.MarkOverloaded(latency, councilDelay, now)
-}
-
 // acquireSlot waits until the window admits call. After an error the call holds no slot.
 func (w *window) acquireSlot(ctx context.Context, call *call) error {
 	w.mutex.Lock()

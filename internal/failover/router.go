@@ -66,7 +66,6 @@ type Caller interface {
 // Slots is the Window, or a wrapper that locks it.
 type Slots interface {
 	Release(call *Call, now time.Time)
-	MarkOverloaded(latency, councilDelay time.Duration, now time.Time)
 }
 
 // Random is the part of a *rand.Rand that a Router needs.

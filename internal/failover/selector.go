@@ -121,9 +121,6 @@ func (r *Router) combineReports(now time.Time) {
 		r.horizon = selectLaterTime(r.horizon, e.stream.report.horizon)
 	}
 	slices.Sort(delays)
-	if r.GetOwnDelay() > 0 { // a faulty member can raise the highest delay, and so the limit, but not lower it
-		r.window.MarkOverloaded(max(r.usualLatency, r.GetOwnDelay()), delays[len(delays)-1], now)
-	}
 	if len(delays) > 0 {
 		r.overdueAge, r.delayBuffer = addTolerance(delays[len(delays)/2]), delays
 	}
