@@ -153,7 +153,7 @@ func (d *Directory) authenticateInput(input *Input) error {
 	if input.statement != nil {
 		return d.authenticateStatement(input, input.statement, input.statement.Kind)
 	}
-	if input.Request() != nil {
+	if input.Request() != nil && !d.isKnownAuthentic(input) {
 		_, key, err := d.findSigner(&input.request)
 		if err != nil {
 			return err
@@ -169,6 +169,11 @@ func (d *Directory) authenticateInput(input *Input) error {
 		}
 	}
 	return d.authenticateAttachment(input)
+}
+
+// isKnownAuthentic reports, without a lookup, that authenticateInput has nothing left to check in the request of input itself.
+func (d *Directory) isKnownAuthentic(input *Input) bool {
+	return d.hasActiveSigner(input) && input.isAuthentic.Load() && input.request.Assertion == nil && d.checkRequestNames(&input.request) == nil
 }
 
 // verifyRequestSignature returns ErrBadSignature unless input is known to be authentic, or key has signed its request.
@@ -258,6 +263,28 @@ func (d *Directory) checkSigner(name string, keyID certificate.KeyID) (*Principa
 		return nil, certificate.ReasonKeyInactive
 	}
 	return principal, 0
+}
+
+// hasActiveSigner reports that an estimate has found the principal and the key of input active. Other goroutines
+// make the estimates, so the consensus goroutine would have a cache miss at each step of its own lookup.
+func (d *Directory) hasActiveSigner(input *Input) bool {
+	return d.findCostRecord(input) != nil && !d.IsLoading()
+}
+
+// checkInputSigner is checkSigner for the request in input.
+func (d *Directory) checkInputSigner(input *Input) (*Principal, certificate.Reason) {
+	if record := d.findCostRecord(input); record != nil {
+		return record.signer, 0
+	}
+	return d.checkSigner(input.request.Principal, input.request.KeyID)
+}
+
+// checkInputKey is CheckSigningKey for the request in input.
+func (d *Directory) checkInputKey(input *Input) error {
+	if d.hasActiveSigner(input) {
+		return nil
+	}
+	return d.CheckSigningKey(&input.request)
 }
 
 // CheckSigningKey returns ErrUnknownPrincipal or ErrInactiveKey if a member must not admit request for its signer.

@@ -33,7 +33,7 @@ func addSeconds(start certificate.Timestamp, seconds uint32) certificate.Timesta
 // decideRequest decides an authentic request that is ordered for the first time.
 func (e *executor) decideRequest(input *Input) certificate.Decision {
 	request := &input.request
-	principal, denial := e.checkSigner(request.Principal, request.KeyID)
+	principal, denial := e.checkInputSigner(input)
 	if denial == 0 && request.Assertion.IsFromPasskey() {
 		denial = e.checkPasskeyKind(request.Kind)
 	}

@@ -49,6 +49,7 @@ type Input struct {
 	cost        atomic.Pointer[costRecord]
 	evaluation  atomic.Pointer[evaluationRecord]
 	fleet       atomic.Pointer[fleetRecord]
+	citedFleet  atomic.Pointer[citedApproval]
 	content     atomic.Pointer[fleetEstimate]
 	// changes caches the summary of a governance request, whose parts are named by their hashes.
 	changes  atomic.Pointer[changeSummary]

@@ -44,3 +44,52 @@ func TestPreevaluatedResultIsUsedOnlyWhileItHolds(t *testing.T) {
 		})
 	}
 }
+
+// Verify caches the signer, the requester's status, the cited fleet, the estimate and the policy's result of a use.
+func TestVerifiedUseFollowsLaterChanges(t *testing.T) {
+	const usePolicy = `@validity("1m") permit (principal, action == Action::"open", resource);
+		permit (principal, action == Action::"approval.redeem", resource) unless { resource.frozen };`
+	suspend := func(name string) func(*harness) {
+		return func(h *harness) {
+			h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, name)), permitted)
+		}
+	}
+	uses := map[string]func(*harness) *Input{
+		"single": func(h *harness) *Input {
+			return h.signCitation(h.submit("ann", newAction("open", "gate/1"), permitted))
+		},
+		"fleet": func(h *harness) *Input {
+			return h.sign("device", newFleetUse(certificate.RequestRedeem, h.submit("ann", newFleet("open", "gate/1", "gate/2"), permitted), "gate/2"))
+		},
+	}
+	for name, test := range map[string]struct {
+		change   func(*harness)
+		expected certificate.Reason
+	}{
+		"no change":           {func(h *harness) { h.commit(time.Second) }, permitted},
+		"freeze":              {func(h *harness) { h.submit("ann", newAction("freeze", "gate"), permitted) }, certificate.ReasonNoPermit},
+		"policy":              {func(h *harness) { h.applyChanges(setPolicy("")) }, certificate.ReasonNoPermit},
+		"suspended requester": {suspend("ann"), certificate.ReasonRequesterInactive},
+		"suspended device":    {suspend("device"), certificate.ReasonPrincipalInactive},
+	} {
+		for form, signUse := range uses {
+			t.Run(name+"/"+form, func(t *testing.T) {
+				h := newHarness(t, setPolicy(preevaluatedPolicy+usePolicy))
+				input := signUse(h)
+				h.leader.Verify(&Verification{Groups: [][]*Input{{input}}})
+				if h.leader.Directory().findPreevaluated(input) == nil {
+					t.Fatal("Verify has cached no result")
+				}
+				test.change(h)
+				h.submitInput(input, test.expected)
+			})
+		}
+	}
+	t.Run("expired fleet", func(t *testing.T) {
+		h := newHarness(t, setPolicy(usePolicy))
+		input := uses["fleet"](h)
+		h.leader.Verify(&Verification{Groups: [][]*Input{{input}}})
+		h.commit(61 * time.Second)
+		h.submitInput(input, certificate.ReasonApprovalExpired)
+	})
+}

@@ -51,14 +51,17 @@ type citedApproval struct {
 	attempts uint8
 	// isRevocation describes the request that cites the approval.
 	isRevocation bool
+	// isRequesterActive is true only if checkSigner is known to accept the signer of request.
+	isRequesterActive bool
 }
 
 // citeApproval cites the approval of a single resource in entry, which is at index.
 func citeApproval(entry *certificate.Entry, index uint64) citedApproval {
-	key := entry.Request.Key()
+	requestKey := entry.Request.Key()
+	key := string(requestKey[:])
 	return citedApproval{
 		request: entry.Request, index: index, expiry: entry.ExpiresAt(), reviewers: entry.Decision.Reviewers,
-		resource: entry.Request.Resource, useKey: string(key[:]), wholeKey: string(key[:]),
+		resource: entry.Request.Resource, useKey: key, wholeKey: key,
 		effects: entry.Decision.Effects, attempts: entry.Decision.Attempts,
 	}
 }
@@ -89,11 +92,26 @@ func (d *Directory) citeFleet(target *certificate.Target, action, resource strin
 	return cited, 0
 }
 
+// citeFleetOnce is citeFleet for the use in input, which keeps the result for as long as the state has the same approval.
+func (d *Directory) citeFleetOnce(input *Input) (citedApproval, certificate.Reason) {
+	request := &input.request
+	if cached := input.citedFleet.Load(); cached != nil {
+		if found, ok := d.findFleet(&request.Target); ok && found.value == cached.fleet {
+			return *cached, 0
+		}
+	}
+	cited, denial := d.citeFleet(&request.Target, request.Action, request.Resource)
+	if denial == 0 {
+		input.citedFleet.Store(new(cited))
+	}
+	return cited, denial
+}
+
 // findCitedApproval returns the reason to deny input, or 0.
 func (d *Directory) findCitedApproval(input *Input) (cited citedApproval, denial certificate.Reason) {
 	request := &input.request
 	if request.IsFleetUse() {
-		cited, denial = d.citeFleet(&request.Target, request.Action, request.Resource)
+		cited, denial = d.citeFleetOnce(input)
 	} else {
 		cited = input.approval.cited
 	}
@@ -214,6 +232,7 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	if request.Kind == certificate.RequestRedeem {
+		cited.isRequesterActive = e.hasActiveRequester(input, cited.request)
 		if denial, isDenied := e.checkUnblocked(&cited); isDenied {
 			return denial
 		}
@@ -256,8 +275,10 @@ func (d *Directory) isLeaseExemptUse(cited *citedApproval) bool {
 // checkUnblocked returns the denial for an unused resource of an approval that cannot be redeemed in this state.
 func (d *Directory) checkUnblocked(cited *citedApproval) (denial certificate.Decision, isDenied bool) {
 	denial = denyBecauseOf(certificate.ReasonRequesterInactive, cited.index)
-	if _, reason := d.checkSigner(cited.request.Principal, cited.request.KeyID); reason != 0 {
-		return denial, true
+	if !cited.isRequesterActive {
+		if _, reason := d.checkSigner(cited.request.Principal, cited.request.KeyID); reason != 0 {
+			return denial, true
+		}
 	}
 	// An inactive reviewer has the same reason, because released programs refuse an entry with an unknown one.
 	if d.Rules() >= certificate.Rules3 {

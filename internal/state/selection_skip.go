@@ -50,7 +50,7 @@ func (s *selector) skipUnorderable(position *cursor) bool {
 		return false
 	}
 	position.isKeyChecked = true
-	if errors.Is(s.base.CheckSigningKey(input.Request()), ErrInactiveKey) {
+	if errors.Is(s.base.checkInputKey(input), ErrInactiveKey) {
 		s.countSkip(position.source, input)
 		position.offset = len(current.inputs)
 		return true
