@@ -134,6 +134,9 @@ func (t *blockTree) findChain(target signer.BlockID) (chain []*blockNode, missin
 		if node.block.Height != target.Height {
 			return nil, signer.BlockID{}, false
 		}
+		if chain == nil {
+			chain = make([]*blockNode, 0, min(target.Height-t.root.block.Height, uint64(len(t.nodes))))
+		}
 		chain = append(chain, node)
 		target = signer.BlockID{Height: target.Height - 1, Hash: node.block.Parent}
 	}

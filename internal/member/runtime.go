@@ -3,6 +3,7 @@ package member
 import (
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
@@ -26,6 +27,17 @@ const (
 	freeStackSize    = 8 << 20
 	maxAddedHeadroom = 192 << 20
 )
+
+// heapSampleInterval is the mean number of allocated bytes between two samples of the heap profile. Each
+// sample records a stack, which at the default interval of 512 KiB took 0.5% of a member's CPU time.
+const heapSampleInterval = 4 << 20
+
+// The rate must be set before the first samples, because the profile scales them all by it.
+func init() {
+	if runtime.MemProfileRate == 512<<10 { // neither GODEBUG nor the linker has changed it
+		runtime.MemProfileRate = heapSampleInterval
+	}
+}
 
 // computeGCPercent returns the GOGC that gives a heap of liveSize bytes its headroom, if the goroutines have stackSize bytes of stacks.
 func computeGCPercent(baseHeadroom, liveSize, stackSize uint64) int {
