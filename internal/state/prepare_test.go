@@ -37,6 +37,7 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 func TestOnlyTheReviewOfAnAdministratorMayHoldAChangeSet(t *testing.T) {
 	h := newHarness(t)
 	proposal := h.submit("admin-0", newGovernanceRequest(putResource("dam", map[string]any{"a": 1})), reviewRequired)
+	h.commitChecks(h.sign("admin-1", newReview(proposal, true)))
 	for reviewer, expected := range map[string]bool{"admin-1": true, "lead": false} {
 		_, entries := h.leader.Build(nil, h.getNextContext(blockInterval), []*Input{h.sign(reviewer, newReview(proposal, true))})
 		require.Equal(t, "the review of "+reviewer+" is in the block", len(entries) > 0, true)
