@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -109,11 +110,20 @@ func (s ResourceSet) visitNames(visit func(previous, name []byte, added string) 
 
 var errStopped = errors.New("the iteration was stopped")
 
-// All iterates over the names in increasing byte order.
+// All iterates over the names in increasing byte order. Neighboring names share one allocation.
 func (s ResourceSet) All() iter.Seq[string] {
+	const maxSharedSize = 1024
 	return func(yield func(string) bool) {
+		var shared strings.Builder
+		remainingSize := s.nameSize
 		_ = s.visitNames(func(_, name []byte, _ string) error { // a set is well formed
-			if !yield(string(name)) {
+			if shared.Cap()-shared.Len() < len(name) {
+				shared.Reset()
+				shared.Grow(min(remainingSize, maxSharedSize))
+			}
+			shared.Write(name)
+			remainingSize -= len(name)
+			if !yield(shared.String()[shared.Len()-len(name):]) {
 				return errStopped
 			}
 			return nil

@@ -126,7 +126,7 @@ func (d *Directory) findBatchKey(input *Input) (_ certificate.PublicKey, ok bool
 		return certificate.PublicKey{}, false
 	}
 	_, key, err := d.findSigner(&input.request)
-	if err != nil || d.checkRequestNames(&input.request) != nil {
+	if err != nil || d.checkInputNames(input) != nil {
 		return certificate.PublicKey{}, false
 	}
 	return key.PublicKey.Ed25519()
@@ -158,7 +158,7 @@ func (d *Directory) authenticateInput(input *Input) error {
 		if err != nil {
 			return err
 		}
-		if err := d.checkRequestNames(&input.request); err != nil {
+		if err := d.checkInputNames(input); err != nil {
 			return err
 		}
 		if d.Rules() < certificate.Rules6 && input.request.Assertion.NeedsRules6() {
@@ -173,7 +173,7 @@ func (d *Directory) authenticateInput(input *Input) error {
 
 // isKnownAuthentic reports, without a lookup, that authenticateInput has nothing left to check in the request of input itself.
 func (d *Directory) isKnownAuthentic(input *Input) bool {
-	return d.hasActiveSigner(input) && input.isAuthentic.Load() && input.request.Assertion == nil && d.checkRequestNames(&input.request) == nil
+	return d.hasActiveSigner(input) && input.isAuthentic.Load() && input.request.Assertion == nil && d.checkInputNames(input) == nil
 }
 
 // verifyRequestSignature returns ErrBadSignature unless input is known to be authentic, or key has signed its request.
@@ -277,6 +277,18 @@ func (d *Directory) checkInputSigner(input *Input) (*Principal, certificate.Reas
 		return record.signer, 0
 	}
 	return d.checkSigner(input.request.Principal, input.request.KeyID)
+}
+
+// checkInputNames is checkRequestNames for the request in input, whose result depends only on the rules version.
+func (d *Directory) checkInputNames(input *Input) error {
+	if input.namesRules.Load() == uint32(d.Rules()) {
+		return nil
+	}
+	err := d.checkRequestNames(&input.request)
+	if err == nil {
+		input.namesRules.Store(uint32(d.Rules()))
+	}
+	return err
 }
 
 // checkInputKey is CheckSigningKey for the request in input.

@@ -179,7 +179,8 @@ func (d *Directory) newFleetApproval(index uint64, request []byte) (*fleetApprov
 		return nil, err
 	}
 	d.fleetSize += input.getStoredSize()
-	return &fleetApproval{index: index, input: input, storedSize: input.getStoredSize(), digest: input.request.Digest(), resources: slices.Collect(input.request.Resources.All())}, nil
+	names := make([]string, 0, input.request.Resources.Len())
+	return &fleetApproval{index: index, input: input, storedSize: input.getStoredSize(), digest: input.request.Digest(), resources: slices.AppendSeq(names, input.request.Resources.All())}, nil
 }
 
 func (d *Directory) pruneFleets() {

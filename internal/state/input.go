@@ -55,6 +55,8 @@ type Input struct {
 	changes  atomic.Pointer[changeSummary]
 	precheck atomic.Pointer[precheck]
 	denial   atomic.Pointer[denialRecord]
+	// namesRules is a rules version under which the request has passed checkRequestNames, or 0.
+	namesRules atomic.Uint32
 	// isChecked records that Machine.Verify has tried the signatures, and isPrepared that it has checked the change set.
 	isChecked, isPrepared atomic.Bool
 }

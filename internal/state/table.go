@@ -26,6 +26,8 @@ type table[V any] struct {
 	trees *trees[V]
 	// isOwned is true if no other table points to trees.
 	isOwned bool
+	// minExpiry is at most the earliest expiry of a row, so that most blocks need not search for it.
+	minExpiry certificate.Timestamp
 }
 
 type trees[V any] struct {
@@ -51,6 +53,10 @@ const (
 
 func makeExpiryKey(expiry certificate.Timestamp, key string) string {
 	return string(binary.BigEndian.AppendUint64(make([]byte, 0, expirySize), uint64(expiry))) + key
+}
+
+func parseExpiry(expiryKey string) certificate.Timestamp {
+	return certificate.Timestamp(binary.BigEndian.Uint64([]byte(expiryKey[:expirySize])))
 }
 
 func (t *table[V]) share() { t.isOwned = false }
@@ -89,6 +95,9 @@ func (t *table[V]) get(key string, now certificate.Timestamp) (row[V], bool) {
 }
 
 func (t *table[V]) put(key string, value V, expiry certificate.Timestamp) {
+	if t.countRows() == 0 || expiry < t.minExpiry {
+		t.minExpiry = expiry
+	}
 	trees, expiryKey := t.ensureOwned(), makeExpiryKey(expiry, key)
 	if previous, ok := trees.byKey.Set(expiryKey[expirySize:], row[V]{value, expiry}); ok {
 		trees.byExpiry.Delete(makeExpiryKey(previous.expiry, key))
@@ -101,6 +110,9 @@ func (t *table[V]) remove(key string) {
 	if previous, ok := trees.byKey.Delete(key); ok {
 		trees.releaseRow(key)
 		trees.byExpiry.Delete(makeExpiryKey(previous.expiry, key))
+	}
+	if expiryKey, _, ok := trees.byExpiry.Min(); ok {
+		t.minExpiry = parseExpiry(expiryKey)
 	}
 }
 
@@ -140,11 +152,11 @@ func (t *table[V]) countPrefix(prefix string) int {
 
 // findExpired returns the row that expired first, if one has expired at now.
 func (t *table[V]) findExpired(now certificate.Timestamp) (key string, value V, ok bool) {
-	if t.countRows() == 0 {
+	if now < t.minExpiry || t.countRows() == 0 {
 		return key, value, false
 	}
 	expiryKey, _, _ := t.trees.byExpiry.Min()
-	if certificate.Timestamp(binary.BigEndian.Uint64([]byte(expiryKey[:expirySize]))) > now {
+	if parseExpiry(expiryKey) > now {
 		return key, value, false
 	}
 	found, _ := t.trees.byKey.Get(expiryKey[expirySize:])
