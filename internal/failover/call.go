@@ -31,6 +31,8 @@ type Call struct {
 	overdueAt time.Time
 	// shedAt is the time of the call's last refusal for overload, or zero.
 	shedAt time.Time
+	// replayAt is the time from which the call is retried after an outage, or zero.
+	replayAt time.Time
 
 	// timelyElement is set while the call is in Router.timelyCalls, and queueElement while it is in a fairQueue.
 	timelyElement, queueElement *list.Element

@@ -121,7 +121,7 @@ func (c *Call) hasPromisingCopy(now time.Time) bool {
 // needsRetryWindow reports that the member may have no capacity for call, which is then no withheld call but part of a backlog.
 func (next candidate) needsRetryWindow(call *Call, now time.Time) bool {
 	e := next.endpoint
-	if call.isBacklog(now) || now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
+	if call.isBacklog(now) || e.outage.hasDelayed(call) || now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
 		return true
 	}
 	// A client's first submission is no backlog, so a member whose overload has ended may get it at once.
@@ -222,6 +222,9 @@ func (c *copier) sendRetry(call *Call, next candidate, notBefore time.Time) {
 		return
 	}
 	notBefore = selectLaterTime(notBefore, next.refusedAt.Add(refusalPause))
+	if c.now.Before(call.replayAt) && (call.isBacklog(c.now) || e.outage.hasDelayed(call)) && !call.isDueWithin(call.replayAt.Sub(c.now)+maxBackoff, c.now) {
+		notBefore = selectLaterTime(notBefore, call.replayAt)
+	}
 	if call.countRunning() > 0 {
 		notBefore = selectLaterTime(notBefore, call.lastSentAt.Add(maxBackoff))
 	}

@@ -36,6 +36,7 @@ type liveness struct {
 	probeLag time.Duration
 	// reconnectAt is the time at which the probe's connection is replaced, or zero until that is drawn.
 	reconnectAt time.Time
+	outage      outage
 }
 
 func (e *Endpoint) hasAttempts() bool {

@@ -75,6 +75,7 @@ func (r *Router) MaintainPool(now time.Time) {
 		if e.isStandby || e.isPooled && (p.isWarm || i == 0 || !knowsSite && e.indexInSite == 0) {
 			r.openStream(e, now)
 		}
+		r.updateOutage(e, now)
 	}
 	// This client's network may reach no member of the pool.
 	if r.closeSurplusSpares(now) > 0 && p.hasFailure && !slices.ContainsFunc(r.endpoints, (*Endpoint).isReadyOrSpare) {
