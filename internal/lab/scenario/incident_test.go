@@ -58,7 +58,7 @@ func TestIncidentResumesAMachineCatchesUpAndAudits(t *testing.T) {
 	settings := Settings{MemberCount: 4, RateFactor: 0.005, TimeFactor: 0.08, AuditorCount: auditorCount, ExternalDelaySeconds: 3}
 	logger, dataDirectories := slog.New(slog.DiscardHandler), make([]string, machineCount)
 	for index, role := range roles {
-		dataDirectories[index] = t.TempDir()
+		dataDirectories[index] = filepath.Join(t.TempDir(), "data") // as in the documented commands, it does not exist yet
 		if len(role.MemberIDs) > 0 {
 			require.Value(GenerateInitialLog(t.Context(), archivePath, dataDirectories[index], logger))
 		}

@@ -78,6 +78,9 @@ func GenerateInitialLog(ctx context.Context, archivePath, dataDirectory string, 
 	if _, err := os.Stat(directory); err == nil {
 		return directory, nil
 	}
+	if err := os.MkdirAll(dataDirectory, 0o750); err != nil {
+		return "", err
+	}
 	temporaryDirectory, err := os.MkdirTemp(dataDirectory, "bulwark-lab-")
 	if err != nil {
 		return "", err
