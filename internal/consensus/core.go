@@ -125,8 +125,6 @@ func (c *Core) dispatch(sender *peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Votes:
 		c.receiveStatements(sender, message.Votes)
-	case *wire.Bundle:
-		c.receiveBundle(sender, message)
 	case *wire.QC:
 		c.receiveQC(sender, &message.QC)
 	case *wire.ViewChange:

@@ -37,11 +37,6 @@ func (c *Core) observeMessage(sender *peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Votes:
 		observe(message.Votes...)
-	case *wire.Bundle:
-		// The relay has observed these first-hand, and consensus those that it used.
-		for i := 0; i < len(message.Signers) && !c.isForBuiltBlock(&message.Statement); i++ {
-			observe(message.Vote(i))
-		}
 	case *wire.ViewChange:
 		observe(message.Statement)
 	case *wire.NewView:

@@ -21,8 +21,6 @@ type heldStatement struct {
 	certificate.SignedStatement
 	source     certificate.MemberID
 	isVerified bool
-	// isClaimed reports that the member passes the vote on as a relay.
-	isClaimed bool
 }
 
 // round holds the statements for one (epoch, view, height).
@@ -141,7 +139,7 @@ func (c *Core) addStatement(round *round, sender *peer, statement *certificate.S
 	if position < 0 {
 		return
 	}
-	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their bundle or QC
+	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their QC
 		c.evidence.ObserveVerified(c.getNow(), statement)
 	}
 	slot := &round.statements[getPhase(statement.Kind)][position]

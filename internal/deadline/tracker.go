@@ -102,6 +102,9 @@ func (t *Tracker) ReceiveOffer(from certificate.MemberID, offer *wire.OverdueOff
 	t.origins[from].offer = offer.Input
 }
 
+// IsTiming reports that the timer runs. Tick must then follow each peers.TickInterval, or part of the time would not count.
+func (t *Tracker) IsTiming() bool { return t.timed != nil }
+
 // Tick runs the timer, and starts the offer and the check that are due.
 func (t *Tracker) Tick(now time.Duration, observed Observation) {
 	elapsed := now - t.tickedAt

@@ -156,7 +156,7 @@ func (m *member) isMembershipConfirmed() bool {
 // vote, QC or block. Peers resend those as after a loss. It runs on the consensus goroutine.
 func (m *member) admitMessage(message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Cut, *wire.Votes, *wire.Bundle, *wire.QC, *wire.ViewChange, *wire.NewView, *wire.Blocks:
+	case *wire.Cut, *wire.Votes, *wire.QC, *wire.ViewChange, *wire.NewView, *wire.Blocks:
 		return m.isMembershipConfirmed()
 	default:
 		return true

@@ -25,7 +25,6 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"a flood of forwards":         {message: new(wire.Forward), size: 70 << 10, frameRate: 1000, isDelayExpected: true},
 		"a flood of large batches":    {message: new(wire.Batch), size: 390 << 10, frameRate: 200, isDelayExpected: true},
 		"fetched blocks":              {message: new(wire.Blocks), size: 768 << 10, frameRate: 10},
-		"bundles for each late vote":  {message: new(wire.Bundle), size: 200, frameRate: 1400},
 		"a slight excess":             {message: new(wire.Votes), size: 130, frameRate: 1060, isOnlyReported: true},
 		"many heartbeats from a peer": {message: new(wire.Heartbeat), size: 100, frameRate: 5000, isDelayExpected: true},
 	} {

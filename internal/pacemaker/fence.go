@@ -31,7 +31,10 @@ func (p *Pacemaker) isStalled(watch Watch, observed Observation) bool {
 	if since == 0 && p.core.GetFence() != 0 && p.committedAt <= p.votingSince {
 		since = p.votingSince
 	}
-	return since != 0 && watch.Until-max(since, p.committedAt) > p.timeouts.Late+p.timeouts.Extension+observed.BuildTime
+	timeout := p.timeouts.Late + p.timeouts.Extension + observed.BuildTime
+	// Byzantine members that a quorum needs could release their votes for one block in each timeout.
+	isDelayed := watch.Until-since > 2*timeout && !observed.IsBusy && !p.peers.HasCPUShortage()
+	return since != 0 && (watch.Until-max(since, p.committedAt) > timeout || isDelayed)
 }
 
 func (p *Pacemaker) isFencedInView(heartbeat *wire.Heartbeat) bool {

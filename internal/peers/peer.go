@@ -30,6 +30,9 @@ type Peer struct {
 	// AvailableAt is that of the last one that offered to lead.
 	VotingAt, AvailableAt time.Duration
 
+	// Routes has the routes of its heartbeats.
+	Routes RouteHistory
+
 	ignoredUntil, distrustedUntil time.Duration
 	penalties                     HoldDown
 
@@ -37,6 +40,8 @@ type Peer struct {
 	roundTripCount int
 	// minRoundTrip estimates the propagation delay. It drifts up between minima.
 	minRoundTrip time.Duration
+	// excessRoundTrip is the moving average of what the samples exceed minRoundTrip by.
+	excessRoundTrip time.Duration
 	// usualRoundTrip drifts up by only 4 ms an hour. usualRoundTripAt is the last sample within slowMargin of it.
 	usualRoundTrip, usualRoundTripAt time.Duration
 	// transportKey is the peer's in the membership. hasBaseline reports that minRoundTrip and usualRoundTrip
@@ -67,6 +72,7 @@ func (t *Tracker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
 	if t.GetSilence(sender) > t.measured.Silence { // an outage is no slowness
 		sender.usualRoundTripAt = t.now
 	}
+	sender.Routes.Record(t.now, heartbeat.Route)
 	sender.Heartbeat, sender.HeardAt = *heartbeat, t.now
 }
 
@@ -74,7 +80,7 @@ func (t *Tracker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
 func (t *Tracker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
 	heartbeat.Availability, heartbeat.SentAt = t.availability, t.now
 	heartbeat.ProcessingDelay, heartbeat.WriteDelay = t.processing.report(t.now)
-	heartbeat.BlockCost = uint32(t.processing.getBlockCost())
+	heartbeat.BlockCost, heartbeat.ResponseDelay = uint32(t.processing.getBlockCost()), t.responseDelay
 	if t.IsLive(recipient) {
 		heartbeat.Echo = max(0, recipient.Heartbeat.SentAt+t.now-recipient.HeardAt)
 	}
@@ -92,6 +98,7 @@ func (p *Peer) observeRoundTrip(now, sample time.Duration) {
 		p.usualRoundTripAt = now
 	}
 	p.minRoundTrip = min(sample, p.minRoundTrip+p.minRoundTrip/128+time.Microsecond)
+	p.excessRoundTrip += (min(sample-p.minRoundTrip, maxExcessRoundTrip) - p.excessRoundTrip) / excessSampleCount
 	p.roundTrips[p.roundTripCount%len(p.roundTrips)] = sample
 	p.roundTripCount++
 }

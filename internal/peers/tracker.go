@@ -34,6 +34,8 @@ type Tracker struct {
 	peers      [certificate.MaxMemberCount]*Peer
 	processing processing
 	measured   Measurements
+	// responseDelay is the result of GetResponseDelay.
+	responseDelay time.Duration
 
 	availability wire.Availability
 	// usualWriteAt is when this member's disk was last about as fast as a quorum's.
@@ -57,5 +59,6 @@ func (t *Tracker) SetTime(now time.Duration) { t.now = now }
 func (t *Tracker) Tick() {
 	t.processing.expireSamples(t.now)
 	t.UpdateMeasurements()
+	t.updateResponseDelay()
 	t.updateAvailability()
 }

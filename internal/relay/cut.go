@@ -56,14 +56,16 @@ func (r *Router) SendCut(cut *wire.Cut) (recipients []certificate.MemberID) {
 
 // RelayCut takes a new cut with a valid signature. A relay passes it on, and a member that had to get it from another member starts to time its relay.
 func (r *Router) RelayCut(now time.Duration, from certificate.MemberID, cut *wire.Cut) {
-	switch route := r.Route(); {
-	case !isRelayable(cut):
-	case !route.HasRelay:
-		direct := r.ListDirectRecipients()
-		r.sendToRoutes(cut, func(peer *peers.Peer) bool {
-			return peer.Heartbeat.Route.UsesRelay(r.self) && peer.ID != r.core.Leader() && !slices.Contains(direct, peer.ID)
-		})
-	case from != route.Relay && (from != r.core.Leader() || r.hasLeaderCommitted()) && !slices.Contains(r.ListDirectRecipients(), r.self):
+	if !isRelayable(cut) {
+		return
+	}
+	// The leader may not know yet that a user has changed its route, or that this member has.
+	r.sendToRoutes(cut, func(peer *peers.Peer) bool {
+		hasNewRoute := r.peers.GetPreviousRoute(&peer.Routes) != peer.Heartbeat.Route
+		return r.isUser(peer) && peer.ID != r.core.Leader() && peer.ID != from && (hasNewRoute || r.getsRelayedCuts(peer.ID))
+	})
+	hasNewRoute := r.peers.GetPreviousRoute(&r.selector.routes) != r.Route()
+	if r.getsRelayedCuts(r.self) && !hasNewRoute && from != r.Route().Relay && (from != r.core.Leader() || r.hasLeaderCommitted()) {
 		r.selector.awaitCut(now, cut.Height)
 	}
 }

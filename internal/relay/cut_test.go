@@ -20,7 +20,7 @@ func TestLeaderSendsALargeCutToOneMemberOfEachSite(t *testing.T) {
 		expected  string
 	}{
 		"a large cut":         {minRelayedCutSize, func(*harness) {}, "Cut [1 2 4 6]"},
-		"a relay at its site": {minRelayedCutSize, func(h *harness) { h.heartbeats[2].Route, h.heartbeats[4].Route = takeBundles, useRelay(2) }, "Cut [1 2 6]"},
+		"a relay at its site": {minRelayedCutSize, func(h *harness) { h.heartbeats[2].Route, h.heartbeats[4].Route = wire.Route{}, useRelay(2) }, "Cut [1 2 6]"},
 		"a small cut":         {1, func(*harness) {}, "Cut [1 2 3 4 5 6]"},
 		"a new leader":        {minRelayedCutSize, func(h *harness) { h.isLeaderNew = true }, "Cut [1 2 3 4 5 6]"},
 		"a dropped relay":     {minRelayedCutSize, func(h *harness) { h.heartbeats[5].Route = wire.Route{} }, "Cut [1 2 4 5 6]"},

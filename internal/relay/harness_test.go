@@ -39,11 +39,7 @@ func (h *harness) IsVoting() bool                                 { return !h.is
 func (h *harness) HasViewCommitted() bool                         { return true }
 func (h *harness) IsAccused(certificate.MemberID) bool            { return false }
 func (h *harness) IsAwaitingQC(*certificate.SignedStatement) bool { return true }
-func (h *harness) ClaimVote(*certificate.SignedStatement) bool    { return true }
-
-func (h *harness) MakeBundle(*certificate.Statement, []certificate.MemberID) *wire.Bundle {
-	return new(wire.Bundle)
-}
+func (h *harness) IsInView(*certificate.SignedStatement) bool     { return true }
 
 func (h *harness) Multicast(to []certificate.MemberID, message wire.Message) {
 	if len(to) > 0 {
@@ -53,8 +49,6 @@ func (h *harness) Multicast(to []certificate.MemberID, message wire.Message) {
 
 func useRelay(id certificate.MemberID) wire.Route { return wire.Route{HasRelay: true, Relay: id} }
 
-var takeBundles = wire.Route{TakesBundles: true}
-
 // startHarness returns a member of a council on a WAN, whose leader has committed.
 func startHarness(t *testing.T, self certificate.MemberID) *harness {
 	h := &harness{t: t, membership: chaintest.New(t, memberCount).Council.Membership(), now: time.Minute, roundTrip: 20 * time.Millisecond}
@@ -62,7 +56,7 @@ func startHarness(t *testing.T, self certificate.MemberID) *harness {
 	h.router = New(self, h, tracker, func() bool { return !h.isLeaderNew }, h)
 	for id := range certificate.MemberID(memberCount) {
 		tracker.GetPeer(id).IsConnected = true
-		h.heartbeats[id] = (wire.Heartbeat{State: wire.StateVoting, Route: takeBundles})
+		h.heartbeats[id] = wire.Heartbeat{State: wire.StateVoting}
 		if id >= 2 {
 			h.heartbeats[id].Route = useRelay(id % 2)
 		}

@@ -13,9 +13,8 @@ type Core interface {
 	Membership() *certificate.Membership
 	Leader() certificate.MemberID
 	IsVoting() bool
+	IsInView(vote *certificate.SignedStatement) bool
 	IsAwaitingQC(vote *certificate.SignedStatement) bool
-	ClaimVote(vote *certificate.SignedStatement) bool
-	MakeBundle(statement *certificate.Statement, signers []certificate.MemberID) *wire.Bundle
 }
 
 // Network sends messages, or loses them.
@@ -34,11 +33,8 @@ type Router struct {
 	// hasLeaderCommitted reports that the leader has committed a block of its own.
 	hasLeaderCommitted func() bool
 
-	// users and bundles are the relay's records of this view's votes. The bundles are oldest first.
-	users   []*user
-	bundles []unsentBundle
-	// The arrivals describe the network, so they outlast a view.
-	prepareArrivals, commitArrivals arrivals
+	// deferrals is indexed by member ID, and has those of the current view.
+	deferrals [certificate.MaxMemberCount]deferrals
 }
 
 // New returns a router that receives votes directly.
@@ -57,68 +53,62 @@ func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 || r.sele
 // ResetView forgets the votes of the view that has ended.
 func (r *Router) ResetView() {
 	r.selector.reset()
-	r.users, r.bundles = nil, nil
+	clear(r.deferrals[:])
 }
 
 // Tick times the relays and chooses this member's. After a relay fails, the member takes votes directly for directPeriod.
 func (r *Router) Tick(now, directPeriod time.Duration) {
-	measured := r.peers.Measurements()
-	r.selector.update(now, measured.Reply, directPeriod, r.listCandidates(), r.core.IsVoting() && !measured.IsSingleSite)
+	r.selector.update(now, r.getRelayTimeout(), directPeriod, r.listCandidates())
 }
 
-// listCandidates returns the members that may be this member's relay, best first. Allowing only lower IDs rules out cycles.
-// A relay handles three times the messages of a leader, so on a WAN a leader that has committed counts as the highest ID.
-// Any other leader uses no relay, and nor does a member that has no vote to time one by.
-func (r *Router) listCandidates() (candidates []certificate.MemberID) {
-	measured, leader := r.peers.Measurements(), r.core.Leader()
-	hasMeasuredWAN := measured.PeakDelay > 0 && !measured.IsSingleSite
-	isLeaderLast := hasMeasuredWAN && r.hasLeaderCommitted()
-	self, isMember := r.core.Membership().Find(r.self)
-	if !isMember || !r.core.IsVoting() || r.self == leader && !isLeaderLast {
-		return nil
-	}
-	for _, member := range r.core.Membership().Members() {
-		isLower := member.ID < r.self
-		if isLeaderLast {
-			isLower = member.ID != leader && (isLower || r.self == leader)
-		}
-		// In a council without a WAN, one relay serves all.
-		if isLower && (measured.IsSingleSite || member.Site == self.Site) && r.canRelay(r.peers.GetPeer(member.ID)) {
-			candidates = append(candidates, member.ID)
-		}
-	}
-	return candidates
+// getRelayTimeout allows for this member's own queues, or a slow member would drop a relay that works and then have more to do.
+func (r *Router) getRelayTimeout() time.Duration {
+	return r.peers.Measurements().Reply + 2*r.peers.GetResponseDelay()
 }
 
 func (r *Router) canRelay(peer *peers.Peer) bool {
 	return r.peers.IsDependable(peer) && !peer.Heartbeat.Route.HasRelay
 }
 
-// SendVotes sends this member's released votes, which the core has received, to its relay and to each peer that
-// takes votes directly. Until a leader has committed, its deadline leaves no time for a relay that withholds bundles.
+// IsRecentRelay reports whether id is this member's relay, or was until a moment ago.
+func (r *Router) IsRecentRelay(id certificate.MemberID) bool {
+	return r.Route().UsesRelay(id) || r.peers.GetPreviousRoute(&r.selector.routes).UsesRelay(id)
+}
+
+// isUser reports whether this member is the peer's relay, or was until a moment ago.
+func (r *Router) isUser(peer *peers.Peer) bool {
+	return peer.Heartbeat.Route.UsesRelay(r.self) || r.peers.GetPreviousRoute(&peer.Routes).UsesRelay(r.self)
+}
+
+// takesVotes reports whether the peer has no relay, or had none until a moment ago.
+func (r *Router) takesVotes(peer *peers.Peer) bool {
+	return !peer.Heartbeat.Route.HasRelay || !r.peers.GetPreviousRoute(&peer.Routes).HasRelay
+}
+
+// SendVotes sends this member's released votes, which the core has received, to its relay and to each peer that takes votes directly.
 func (r *Router) SendVotes(now time.Duration, message *wire.Votes) {
 	for i := range message.Votes {
 		if vote := &message.Votes[i]; r.core.IsAwaitingQC(vote) && (vote.Kind != certificate.KindCommit || !message.DefersCommit) {
 			r.selector.awaitQC(now, &vote.Statement)
 		}
 	}
-	route := r.Route()
-	isBundled := r.hasLeaderCommitted() && (route.HasRelay || len(r.users) > 0 && r.collectVotes(now, r.self, message))
-	r.sendToRoutes(message, func(peer *peers.Peer) bool {
-		return route.UsesRelay(peer.ID) || !peer.Heartbeat.Route.HasRelay && (!isBundled || !takesBundles(peer) || needsDirectCopy(&peer.Heartbeat, message.Votes))
-	})
+	r.sendToRoutes(message, func(peer *peers.Peer) bool { return r.Route().UsesRelay(peer.ID) || r.takesVotes(peer) })
+}
+
+// ReceiveVotes records which commit QCs the sender of message can do without.
+func (r *Router) ReceiveVotes(from certificate.MemberID, message *wire.Votes) {
+	for i := 0; i < len(message.Votes) && message.DefersCommit; i++ {
+		if vote := &message.Votes[i]; vote.Kind == certificate.KindCommit && r.core.IsInView(vote) {
+			r.deferrals[from].deferHeight(vote.Height)
+		}
+	}
 }
 
 // RelayQC passes a QC that this member has just verified to those who rely on it.
-func (r *Router) RelayQC(now time.Duration, qc *certificate.QC) {
-	r.getArrivals(qc.Kind).observeQC(now, qc.Height)
+func (r *Router) RelayQC(qc *certificate.QC) {
 	r.selector.observeQC(&qc.Statement)
 	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *peers.Peer) bool {
-		if !peer.Heartbeat.Route.UsesRelay(r.self) {
-			return false
-		}
-		recipient := r.findUser(peer.ID)
-		return qc.Kind != certificate.KindCommit || recipient == nil || recipient.takeCommitQC(qc.Height)
+		return r.isUser(peer) && (qc.Kind != certificate.KindCommit || r.deferrals[peer.ID].takeCommitQC(qc.Height))
 	})
 }
 

@@ -16,13 +16,13 @@ func TestChoiceOfRelay(t *testing.T) {
 		expected wire.Route
 	}{
 		"lowest ID of the site":  {5, func(*harness) {}, useRelay(1)},
-		"no higher ID":           {1, func(h *harness) { h.heartbeats[3].Route = takeBundles }, takeBundles},
-		"no chain of relays":     {5, func(h *harness) { h.heartbeats[1].Availability = wire.AvailabilityStopping }, takeBundles},
+		"no higher ID":           {1, func(h *harness) { h.heartbeats[3].Route = wire.Route{} }, wire.Route{}},
+		"no chain of relays":     {5, func(h *harness) { h.heartbeats[1].Availability = wire.AvailabilityStopping }, wire.Route{}},
 		"no WAN":                 {5, func(h *harness) { h.roundTrip = time.Millisecond }, useRelay(0)},
-		"no bundles without it":  {0, func(h *harness) { h.roundTrip = time.Millisecond }, wire.Route{}},
-		"the leader":             {0, func(h *harness) { h.heartbeats[2].Route = takeBundles }, useRelay(2)},
-		"not the leader":         {2, func(*harness) {}, takeBundles},
-		"a new leader":           {5, func(h *harness) { h.leader, h.isLeaderNew = 5, true }, takeBundles},
+		"the relay without it":   {0, func(h *harness) { h.roundTrip = time.Millisecond }, wire.Route{}},
+		"the leader":             {0, func(h *harness) { h.heartbeats[2].Route = wire.Route{} }, useRelay(2)},
+		"not the leader":         {2, func(*harness) {}, wire.Route{}},
+		"a new leader":           {5, func(h *harness) { h.leader, h.isLeaderNew = 5, true }, wire.Route{}},
 		"a new leader as relay":  {2, func(h *harness) { h.isLeaderNew = true }, useRelay(0)},
 		"the leader without WAN": {5, func(h *harness) { h.leader, h.roundTrip = 5, time.Millisecond }, wire.Route{}},
 		"catching up":            {5, func(h *harness) { h.isSyncing = true }, wire.Route{}},
@@ -42,9 +42,9 @@ func TestRelayIsDroppedOnlyIfAQCIsLate(t *testing.T) {
 		expected wire.Route
 	}{
 		"no QC":          {func(*Router) {}, wire.Route{}},
-		"a prepare QC":   {func(r *Router) { r.RelayQC(0, makeQC(certificate.KindPrepare, 6)) }, wire.Route{}},
-		"an earlier QC":  {func(r *Router) { r.RelayQC(0, makeQC(certificate.KindCommit, 4)) }, wire.Route{}},
-		"a later QC":     {func(r *Router) { r.RelayQC(0, makeQC(certificate.KindCommit, 6)) }, useRelay(1)},
+		"a prepare QC":   {func(r *Router) { r.RelayQC(makeQC(certificate.KindPrepare, 6)) }, wire.Route{}},
+		"an earlier QC":  {func(r *Router) { r.RelayQC(makeQC(certificate.KindCommit, 4)) }, wire.Route{}},
+		"a later QC":     {func(r *Router) { r.RelayQC(makeQC(certificate.KindCommit, 6)) }, useRelay(1)},
 		"the view's end": {(*Router).ResetView, useRelay(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,7 +61,7 @@ func TestRelayIsDroppedOnlyIfAQCIsLate(t *testing.T) {
 
 func TestMemberWaitsBeforeItTriesAnotherRelayOrTheSame(t *testing.T) {
 	h := startHarness(t, 5)
-	h.heartbeats[3].Route = takeBundles
+	h.heartbeats[3].Route = wire.Route{}
 	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 1))
 	h.runFor(h.getMeasurements().Reply)
 	h.runFor(directPeriod)
@@ -72,48 +72,12 @@ func TestMemberWaitsBeforeItTriesAnotherRelayOrTheSame(t *testing.T) {
 	h.requireRoute(useRelay(1))
 }
 
-func TestRelayTakesVotesDirectlyWhileBundlesAreLate(t *testing.T) {
-	h := startHarness(t, 1)
-	h.router.SendVotes(h.now, makeVotes(1, certificate.KindPrepare, 1))
-	h.runFor(time.Second)
-	h.requireRoute(wire.Route{})
-	h.runFor(2 * time.Second)
-	h.requireRoute(takeBundles)
-}
-
-func TestVotesGoDirectlyOnlyWhereABundleWillNotDo(t *testing.T) {
+func TestVotesGoToEveryMemberWithoutARelay(t *testing.T) {
 	h := startHarness(t, 5)
 	h.heartbeats[4].Route = wire.Route{}
 	h.runFor(peers.TickInterval)
 	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 1))
-	h.requireSent("Votes [1 4]")
-	h.isLeaderNew = true
-	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 2))
 	h.requireSent("Votes [0 1 4]")
-}
-
-func TestBundleWaitsBrieflyForTheRestOfTheSite(t *testing.T) {
-	h := startHarness(t, 1)
-	receive := func(from certificate.MemberID, height uint64) {
-		h.router.ReceiveVotes(h.now, from, makeVotes(from, certificate.KindPrepare, height))
-		h.router.SendBundles(h.now)
-	}
-	receive(2, 1) // not a user
-	h.router.ReceiveVotes(h.now, 3, makeVotes(5, certificate.KindPrepare, 1))
-	h.router.SendBundles(h.now)
-	h.requireSent()
-	receive(3, 1)
-	receive(5, 1)
-	h.requireSent("Bundle [0]", "Bundle [0]")
-	receive(3, 2)
-	h.requireSent()
-	receive(5, 2)
-	h.requireSent("Bundle [0]")
-	receive(3, 3)
-	h.router.SendBundles(h.now + maxBundleDelay)
-	h.requireSent("Bundle [0]")
-	receive(3, 4) // member 5 has fallen behind
-	h.requireSent("Bundle [0]")
 }
 
 func TestRelayLeavesOutOnlyDeferredCommitQCs(t *testing.T) {
@@ -121,8 +85,8 @@ func TestRelayLeavesOutOnlyDeferredCommitQCs(t *testing.T) {
 	deferHeight := func(height uint64) {
 		votes := makeVotes(3, certificate.KindCommit, height)
 		votes.DefersCommit = true
-		h.router.ReceiveVotes(h.now, 3, votes)
-		h.router.RelayQC(0, makeQC(certificate.KindCommit, height))
+		h.router.ReceiveVotes(3, votes)
+		h.router.RelayQC(makeQC(certificate.KindCommit, height))
 	}
 	deferHeight(1)
 	h.requireSent("QC [5]")

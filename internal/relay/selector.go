@@ -12,28 +12,26 @@ import (
 type awaitedQC struct {
 	vote   certificate.Statement
 	sentAt time.Duration
+	// relay is the one that the member had at sentAt.
+	relay certificate.MemberID
 }
 
 // selector chooses one member's route.
 type selector struct {
 	route       wire.Route
+	routes      peers.RouteHistory
 	directUntil time.Duration
 	awaited     []awaitedQC
 	// The relay has owed the cut at awaitedCutHeight since cutAwaitedAt, unless that is 0.
 	awaitedCutHeight uint64
 	cutAwaitedAt     time.Duration
 	holdDowns        [certificate.MaxMemberCount]peers.HoldDown
-	// bundleHoldDown is for all relays together, since a member cannot tell which one withholds votes.
-	bundleHoldDown peers.HoldDown
 }
-
-// isIndirect reports that the member's QCs depend on a relay.
-func (s *selector) isIndirect() bool { return s.route != wire.Route{} }
 
 // awaitQC starts to time the relay on the QC for a vote that was just sent.
 func (s *selector) awaitQC(now time.Duration, vote *certificate.Statement) {
-	if s.isIndirect() {
-		s.awaited = append(s.awaited, awaitedQC{*vote, now})
+	if s.route.HasRelay {
+		s.awaited = append(s.awaited, awaitedQC{*vote, now, s.route.Relay})
 	}
 }
 
@@ -55,23 +53,30 @@ func (s *selector) awaitCut(now time.Duration, height uint64) {
 }
 
 // update bans a relay whose QC or cut is late, and chooses the first usable candidate.
-// Without one, the member takes bundles if canTakeBundles and no QC was late recently.
-func (s *selector) update(now, replyTimeout, directPeriod time.Duration, candidates []certificate.MemberID, canTakeBundles bool) {
-	// The other peer's copy of a cut has taken a path that is no shorter than the relay's.
-	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout || s.cutAwaitedAt != 0 && now-s.cutAwaitedAt > replyTimeout/4 {
-		if s.bundleHoldDown.RecordFailure(now); s.route.HasRelay {
-			s.holdDowns[s.route.Relay].RecordFailure(now)
-		}
-		// Trying another relay at once could cost another timeout for the same requests.
-		s.directUntil = now + directPeriod
+func (s *selector) update(now, replyTimeout, directPeriod time.Duration, candidates []certificate.MemberID) {
+	switch {
+	case len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout:
+		s.banRelay(now, s.awaited[0].relay, directPeriod)
+	case s.cutAwaitedAt != 0 && now-s.cutAwaitedAt > replyTimeout/4: // the other peer's copy has taken a path that is no shorter than the relay's
+		s.banRelay(now, s.route.Relay, directPeriod)
 	}
-	route := wire.Route{TakesBundles: canTakeBundles && s.bundleHoldDown.IsOver(now)}
+	var route wire.Route
 	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return s.holdDowns[id].IsOver(now) })
 	if index >= 0 && now >= s.directUntil {
 		route = wire.Route{HasRelay: true, Relay: candidates[index]}
 	}
-	if route != s.route {
-		s.route = route
+	// The timers of QCs outlast a change of relay, or two Byzantine members could take turns and send none.
+	if !route.HasRelay {
 		s.reset()
+	} else if route != s.route {
+		s.cutAwaitedAt = 0
 	}
+	s.route = route
+	s.routes.Record(now, route)
+}
+
+// banRelay also starts a directPeriod, since trying another relay at once could cost another timeout for the same requests.
+func (s *selector) banRelay(now time.Duration, relay certificate.MemberID, directPeriod time.Duration) {
+	s.holdDowns[relay].RecordFailure(now)
+	s.directUntil = now + directPeriod
 }

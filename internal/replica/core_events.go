@@ -30,7 +30,7 @@ func (r *Replica) handleCoreEvents() {
 }
 
 func (r *Replica) observeQC(qc *certificate.QC) {
-	r.router.RelayQC(r.now, qc)
+	r.router.RelayQC(qc)
 	if r.core.IsOtherVote(&qc.Statement) { // a member with a relay sees no single vote
 		for _, signer := range qc.Signers {
 			r.orderer.ShowCut(signer, qc.Height)

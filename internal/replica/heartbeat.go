@@ -96,7 +96,6 @@ func (r *Replica) describePosition() wire.Heartbeat {
 
 func (r *Replica) sendHeartbeat(peer *peers.Peer) {
 	heartbeat := r.describePosition()
-	r.router.FillHeartbeat(peer.ID, &heartbeat)
 	heartbeat.TargetView = r.pacemaker.Target()
 	r.peers.FillHeartbeat(peer, &heartbeat)
 	r.links[peer.ID].heartbeatSentAt = r.now

@@ -32,7 +32,7 @@ func (h *orderingHost) TakePadding(height uint64) bool                     { ret
 
 func (h *orderingHost) RelayCut(from certificate.MemberID, cut *wire.Cut) (isRepair bool) {
 	h.router.RelayCut(h.now, from, cut)
-	return from != h.core.Leader() && !h.router.Route().UsesRelay(from)
+	return from != h.core.Leader() && !h.router.IsRecentRelay(from)
 }
 
 func (h *orderingHost) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {

@@ -29,7 +29,7 @@ const (
 	floodThreshold = readBurst / 4
 	// Blocks, cuts and batches cost this many times less.
 	bulkDiscount = 16
-	// A relay sends two QCs a block, which can be 4 ms apart, or a bundle for each late vote of its site.
+	// A relay sends two QCs a block, which can be 4 ms apart.
 	qcDiscount = 4
 )
 
@@ -107,7 +107,7 @@ func computeFrameCost(message wire.Message, size int) int {
 		cost /= bulkDiscount
 	case *wire.Cut, *wire.Batch:
 		cost = size/bulkDiscount + frameCost
-	case *wire.QC, *wire.Bundle:
+	case *wire.QC:
 		cost /= qcDiscount
 	case *wire.Forward: // an origin sends one for each turn that has admitted a request
 		cost = (2*size + frameCost) / bulkDiscount

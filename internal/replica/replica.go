@@ -129,13 +129,10 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	}
 	switch message := message.(type) {
 	case *wire.Votes:
-		r.router.ReceiveVotes(r.now, from, message)
+		r.router.ReceiveVotes(from, message)
 		for i := range message.Votes {
 			r.compareVotes(&message.Votes[i].Statement, from)
 		}
-	case *wire.Bundle:
-		r.router.ObserveBundle(r.now, from, message)
-		r.compareVotes(&message.Statement, from)
 	case *wire.Cut:
 		r.router.ObserveCut(from, message)
 		r.orderer.Receive(from, message)
@@ -205,7 +202,6 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.setTime(now)
 	r.limitDiskBacklog()
-	r.router.SendBundles(r.now)
 	r.core.Settle()
 	r.handleCoreEvents()
 	if r.now >= r.nextTickAt {
@@ -261,14 +257,14 @@ func (r *Replica) tick() {
 
 // Deadline returns the monotonic time at which Advance must next be called.
 func (r *Replica) Deadline() time.Duration {
-	deadline := min(r.nextHeartbeatAt, r.router.Deadline())
+	deadline := r.nextHeartbeatAt
 	switch {
 	case r.core.IsSuspended():
 		return deadline
 	case r.core.HasWork():
 		return r.now
 	case r.peers.Availability() == wire.AvailabilityStopping || r.orderer.IsActive() ||
-		r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
+		r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting() || r.deadline.IsTiming():
 		deadline = min(deadline, r.nextTickAt)
 	}
 	return min(deadline, r.orderer.Deadline(), r.core.Evidence().Deadline())

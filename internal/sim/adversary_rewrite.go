@@ -26,8 +26,8 @@ var rewrites = []rewrite{
 	(*adversary).forgeAcks,
 	(*adversary).withholdCuts,
 	(*adversary).withholdQCs,
-	(*adversary).withholdBundles,
-	(*adversary).forgeBundles,
+	(*adversary).withholdVotes,
+	(*adversary).forgeQCs,
 	(*adversary).withholdFromHalf,
 	(*adversary).delayMessages,
 	(*adversary).censorRequests,
@@ -114,21 +114,21 @@ func (*adversary) withholdQCs(_ *node, message wire.Message, _ []*node) bool {
 	return isQC
 }
 
-// withholdBundles makes the Byzantine member a relay that keeps its site's votes from the other sites.
-func (*adversary) withholdBundles(_ *node, message wire.Message, _ []*node) bool {
-	_, isBundle := message.(*wire.Bundle)
-	return isBundle
+// withholdVotes makes the Byzantine member vote for nothing, while it still relays.
+func (*adversary) withholdVotes(_ *node, message wire.Message, _ []*node) bool {
+	_, isVotes := message.(*wire.Votes)
+	return isVotes
 }
 
-// forgeBundles forwards a site's votes with invalid signatures.
-func (a *adversary) forgeBundles(from *node, message wire.Message, targets []*node) bool {
-	original, isBundle := message.(*wire.Bundle)
-	if isBundle {
-		forged := &wire.Bundle{QC: original.QC}
+// forgeQCs passes QCs on with invalid signatures.
+func (a *adversary) forgeQCs(from *node, message wire.Message, targets []*node) bool {
+	original, isQC := message.(*wire.QC)
+	if isQC {
+		forged := &wire.QC{QC: original.QC}
 		forged.Signatures = make([]certificate.Signature, len(forged.Signers))
 		a.sim.send(from, forged, targets...)
 	}
-	return isBundle
+	return isQC
 }
 
 // withholdFromHalf sends the second half nothing but heartbeats.

@@ -95,7 +95,7 @@ var orderingAttacks = map[string]orderingAttack{
 	},
 	"relays delay commit QCs": {
 		strategy: Strategy{Byzantine: "successors", RequestRate: 2000, Tactics: []Tactic{
-			complaints, {Action: "delay", Messages: []string{"CommitQC", "Bundle"}, DelayMs: 110}, makeBatchFlood("", routeBatch, 100),
+			complaints, {Action: "delay", Messages: []string{"CommitQC", "Votes"}, DelayMs: 110}, makeBatchFlood("", routeBatch, 100),
 		}},
 		counters: []Counter{CounterRewrittenMessage, CounterByzantineManifest},
 	},

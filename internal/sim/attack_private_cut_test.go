@@ -23,7 +23,7 @@ func TestQCForAnotherBlockRevealsTheLeadersTwoCuts(t *testing.T) {
 			if from == victim {
 				shownCount++
 			}
-		case *wire.Votes, *wire.Bundle, *wire.Gossip:
+		case *wire.Votes, *wire.Gossip:
 			return from == victim || to == victim
 		case *wire.QC:
 			return to == victim && from != leader

@@ -44,7 +44,7 @@ var (
 	censoringLeader  = addAttack("even", Tactic{Action: actionCensor, Count: 1, StartMs: 1000})
 	censoringLeaders = addAttack("first", Tactic{Action: actionCensor, Count: 1})
 	slowLeader       = addAttack("even", Tactic{Action: "delay", Messages: []string{"Cut"}, DelayMs: 100, From: "leader"})
-	slowRelays       = addAttack("odd", Tactic{Action: "delay", Messages: []string{"PrepareQC", "CommitQC", "Bundle"}, DelayMs: 60})
+	slowRelays       = addAttack("odd", Tactic{Action: "delay", Messages: []string{"PrepareQC", "CommitQC", "Votes"}, DelayMs: 60})
 	memberFlood      = addAttack("odd", Tactic{Action: "flood", Variant: variantForged, IntervalMs: 10, Count: 200})
 )
 

@@ -102,12 +102,6 @@ func listStatements(message wire.Message) []certificate.SignedStatement {
 	switch message := message.(type) {
 	case *wire.Votes:
 		return message.Votes
-	case *wire.Bundle:
-		votes := make([]certificate.SignedStatement, len(message.Signers))
-		for i := range votes {
-			votes[i] = message.Vote(i)
-		}
-		return votes
 	case *wire.Gossip:
 		return message.Statements
 	case *wire.ViewChange:

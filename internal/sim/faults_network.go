@@ -41,7 +41,7 @@ func (s *simulation) injectSelectiveLoss() bool {
 	isTarget := makeNodeSet(drawSubset(s, s.nodes))
 	samples := shuffle(s, []wire.Message{
 		&wire.Heartbeat{}, &wire.Cut{}, &wire.Votes{}, &wire.QC{}, &wire.ViewChange{},
-		&wire.NewView{}, &wire.Blocks{}, &wire.Forward{}, &wire.RecoveryReply{}, &wire.Bundle{},
+		&wire.NewView{}, &wire.Blocks{}, &wire.Forward{}, &wire.RecoveryReply{},
 		&wire.Manifest{}, &wire.Batch{}, &wire.Ack{}, &wire.ManifestQC{}, &wire.CutRequest{},
 	})[:1+s.random.IntN(3)]
 	s.undoLater(s.dropMessages(func(_, to *node, message wire.Message) bool {
@@ -72,8 +72,6 @@ func carriesVote(message wire.Message, kind certificate.StatementKind) bool {
 	switch message := message.(type) {
 	case *wire.Votes:
 		return slices.ContainsFunc(message.Votes, func(vote certificate.SignedStatement) bool { return vote.Kind == kind })
-	case *wire.Bundle:
-		return message.Kind == kind
 	case *wire.QC:
 		return message.Kind == kind
 	}

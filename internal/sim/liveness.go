@@ -214,9 +214,11 @@ func (r *livenessRun) isLeaderCorrect(view certificate.Rank) bool {
 }
 
 // isBlockedByFence reports that the honest members are no quorum in view without the restarted one, and that
-// its fence has outlasted the last commit there by fenceStallDuration, so the Byzantine members withhold their votes.
+// its fence has outlasted the last commit there by fenceStallDuration or a waiting call by twice that, so the Byzantine members hold back their votes.
 func (r *livenessRun) isBlockedByFence(view certificate.Rank) bool {
-	isFenced := view == r.fencedView && r.fencedUntil-r.committedAt >= fenceStallDuration
+	oldest := r.load.findOldestWaiting()
+	isDelayed := oldest != nil && r.fencedUntil-oldest.sentAt >= 2*fenceStallDuration
+	isFenced := view == r.fencedView && (r.fencedUntil-r.committedAt >= fenceStallDuration || isDelayed)
 	return isFenced && len(r.honest)-1 < r.getMembership().QuorumSize()
 }
 

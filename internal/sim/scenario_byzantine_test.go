@@ -227,7 +227,7 @@ func TestSecondNewViewOfAViewIsIgnored(t *testing.T) {
 		if votes, isVotes := message.(*wire.Votes); isVotes && prepared == nil {
 			prepared = &votes.Votes[0].Statement
 		}
-		return isMessageOfType[*wire.Votes](nil, nil, message) || isMessageOfType[*wire.Bundle](nil, nil, message) || isMessageOfType[*wire.QC](nil, nil, message)
+		return isMessageOfType[*wire.Votes](nil, nil, message) || isMessageOfType[*wire.QC](nil, nil, message)
 	})
 	isSecondSent := false
 	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, targets []*node) bool {

@@ -63,6 +63,7 @@ func TestByzantineRelaysCostOneShortDelay(t *testing.T) {
 		"withheld cuts":         {(*adversary).withholdCuts},
 		"withheld QCs":          {(*adversary).withholdQCs},
 		"withheld cuts and QCs": {(*adversary).withholdCuts, (*adversary).withholdQCs},
+		"forged QCs":            {(*adversary).forgeQCs},
 		"altered cuts":          {alterCuts},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,4 +120,24 @@ func TestSlowRelaysCauseNoViewChange(t *testing.T) {
 	}})
 	s.requireLongestWait(s.nodes[6:], 3*time.Millisecond, 4*time.Second, 400*time.Millisecond)
 	s.require(getStatus(s.nodes[6]).View == 0, "no view change")
+}
+
+// The relay's messages wait for 20 ms, which is far inside the timeout of its users.
+func TestSlowRelayIsReplacedWithoutARepair(t *testing.T) {
+	t.Parallel()
+	s := startRelayScenario(t)
+	slow, repairCount := s.nodes[1], 0
+	defer s.offerLoad(relayedLoadInterval, s.nodes[2:])()
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+		if from != slow && (isMessageOfType[*wire.CutRequest](from, to, message) || isMessageOfType[*wire.BlockRequest](from, to, message)) {
+			repairCount++
+		}
+		if to == slow {
+			return 20 * time.Millisecond
+		}
+		return 0
+	}})
+	s.runFor(700 * time.Millisecond)
+	s.require(s.countRelayUsers(6) == 5, "member 6 to be the relay of its site")
+	s.require(repairCount == 0, fmt.Sprintf("no request for a cut or a block, not %d", repairCount))
 }

@@ -91,7 +91,7 @@ var memberSets = map[string]func(r *livenessRun, member *node) bool{
 // messageKinds are the values of Tactic.Messages.
 var messageKinds = []string{
 	"Heartbeat", "Cut", "Votes", "PrepareQC", "CommitQC", "ViewChange", "NewView",
-	"Gossip", "BlockRequest", "Blocks", "Forward", "RecoveryRequest", "RecoveryReply", "QCRequest", "Bundle",
+	"Gossip", "BlockRequest", "Blocks", "Forward", "RecoveryRequest", "RecoveryReply", "QCRequest",
 	"Manifest", "Batch", "Ack", "ManifestQC", "CutRequest", "ManifestRequest", "BatchRequest",
 }
 
@@ -105,10 +105,10 @@ func getMessageKind(message wire.Message) string {
 	return wire.GetName(message)
 }
 
-// matchesMessage treats an empty list as every kind but heartbeats. "Votes" includes bundles, in which a relay sends its own.
+// matchesMessage treats an empty list as every kind but heartbeats.
 func (t *Tactic) matchesMessage(message wire.Message) bool {
 	kind := getMessageKind(message)
-	return slices.Contains(t.Messages, kind) || kind == "Bundle" && slices.Contains(t.Messages, "Votes") || len(t.Messages) == 0 && kind != "Heartbeat"
+	return slices.Contains(t.Messages, kind) || len(t.Messages) == 0 && kind != "Heartbeat"
 }
 
 // attacker is the state of a strategy's tactics.

@@ -67,7 +67,7 @@ func mergeEntry(entries []wire.Entry, added wire.Entry) []wire.Entry {
 // silenceLeader withholds what would conflict with the forged chain.
 func (r *livenessRun) silenceLeader(_ *Tactic, from *node, message wire.Message, _ []*node) bool {
 	switch message.(type) {
-	case *wire.Cut, *wire.Votes, *wire.Bundle:
+	case *wire.Cut, *wire.Votes:
 		return r.attacker.chain.isLeading(r, from)
 	}
 	return false

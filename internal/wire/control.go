@@ -43,8 +43,6 @@ const (
 type Route struct {
 	HasRelay bool
 	Relay    certificate.MemberID
-	// TakesBundles reports that a member without a relay takes others' votes through their relays.
-	TakesBundles bool
 }
 
 // UsesRelay reports whether the route takes its QCs from relay.
@@ -66,9 +64,7 @@ type Heartbeat struct {
 	// HasMissedDeadline reports that the leader of View has not had the input of the sender's OverdueForward committed in time.
 	HasMissedDeadline bool
 	Route             Route
-	// These ask the addressee for direct copies of the votes that its relay bundles.
-	NeedsPrepareVotes, NeedsCommitVotes bool
-	CommittedHeight                     uint64
+	CommittedHeight   uint64
 	// PreparedHeight is the height of the sender's last prepare vote in View.
 	PreparedHeight uint64
 	// CutHeight is the height up to which the sender holds every cut of View.
@@ -86,7 +82,9 @@ type Heartbeat struct {
 	BlockCost uint32
 	// WriteDelay is how long its WAL writes usually take.
 	WriteDelay time.Duration
-	Watermark  *certificate.SignedStatement
+	// ResponseDelay is by how much its recent round trips to a quorum exceed the shortest ones, on average.
+	ResponseDelay time.Duration
+	Watermark     *certificate.SignedStatement
 }
 
 func (*Heartbeat) messageType() messageType { return typeHeartbeat }
@@ -97,14 +95,11 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.HasBase)
 	codec.AddBool(builder, m.Route.HasRelay)
 	builder.AddUint8(uint8(m.Route.Relay))
-	codec.AddBool(builder, m.Route.TakesBundles)
-	codec.AddBool(builder, m.NeedsPrepareVotes)
-	codec.AddBool(builder, m.NeedsCommitVotes)
 	codec.AddBool(builder, m.IsIdle)
 	codec.AddBool(builder, m.HasMissedDeadline)
 	for _, value := range [...]uint64{
 		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight, m.CutHeight, m.Fence,
-		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay),
+		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay), uint64(m.ResponseDelay),
 	} {
 		builder.AddUint64(value)
 	}
@@ -116,13 +111,12 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 func (m *Heartbeat) read(input *cryptobyte.String) bool {
 	return codec.ReadByte(input, &m.State) && m.State <= StateObserver &&
 		codec.ReadByte(input, &m.Availability) && m.Availability <= AvailabilityStopping && codec.ReadBool(input, &m.HasBase) &&
-		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
-		codec.ReadBool(input, &m.NeedsPrepareVotes) && codec.ReadBool(input, &m.NeedsCommitVotes) &&
+		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) &&
 		codec.ReadBool(input, &m.IsIdle) && codec.ReadBool(input, &m.HasMissedDeadline) &&
 		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) && input.ReadUint64(&m.CutHeight) && input.ReadUint64(&m.Fence) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
-		codec.ReadInt64(input, &m.WriteDelay) && input.ReadUint32(&m.BlockCost) && input.CopyBytes(m.NextCutHash[:]) &&
+		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.ResponseDelay) && input.ReadUint32(&m.BlockCost) && input.CopyBytes(m.NextCutHash[:]) &&
 		codec.ReadOptional(input, &m.Watermark, (*certificate.SignedStatement).Read)
 }
 

@@ -25,15 +25,6 @@ func (m *Votes) read(input *cryptobyte.String) bool {
 	return readStatements(input, &m.Votes, MaxStatementCount) && codec.ReadBool(input, &m.DefersCommit)
 }
 
-// Bundle carries matching votes that a relay has verified, in the form of a QC with one or more signers.
-type Bundle struct {
-	certificate.QC
-}
-
-func (*Bundle) messageType() messageType             { return typeBundle }
-func (m *Bundle) write(builder *cryptobyte.Builder)  { m.Write(builder) }
-func (m *Bundle) read(input *cryptobyte.String) bool { return m.Read(input) }
-
 // Gossip carries other members' statements that may be half of an equivocation.
 type Gossip struct {
 	Statements []certificate.SignedStatement

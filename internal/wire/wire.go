@@ -47,7 +47,7 @@ const (
 	typeRecoveryReply
 	typeCosignature
 	typeQCRequest
-	typeBundle
+	_ // unused
 	typeClockRequest
 	typeClockReply
 	typeBatch
@@ -84,7 +84,6 @@ var constructors = map[messageType]func() Message{
 	typeRecoveryRequest: func() Message { return new(RecoveryRequest) },
 	typeRecoveryReply:   func() Message { return new(RecoveryReply) },
 	typeCosignature:     func() Message { return new(Cosignature) },
-	typeBundle:          func() Message { return new(Bundle) },
 	typeQCRequest:       func() Message { return new(QCRequest) },
 	typeClockRequest:    func() Message { return new(ClockRequest) },
 	typeClockReply:      func() Message { return new(ClockReply) },
@@ -127,8 +126,6 @@ func EstimateSize(message Message) int {
 	case *Votes:
 		size += statementSize * len(message.Votes)
 	case *QC:
-		size += len(certificate.Signature{}) * len(message.Signers)
-	case *Bundle:
 		size += len(certificate.Signature{}) * len(message.Signers)
 	}
 	return size

@@ -33,7 +33,7 @@ func makeSamples() []Message {
 		&Heartbeat{
 			State: StateObserver, Availability: AvailabilityStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5, Fence: 13,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, CutHeight: 10, NextCutHash: certificate.Hash{14}, BlockCost: 11, Watermark: &watermark,
-			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true, HasMissedDeadline: true,
+			Route: Route{HasRelay: true, Relay: 12}, ResponseDelay: 15, HasMissedDeadline: true,
 		},
 		&Cut{
 			ViewID: view, Height: 3, Time: 4, DefersRejoins: true, DefersRedemptions: true, Entries: []Entry{manifest.GetEntry(), {Origin: 9, Sequence: 1}},
@@ -54,7 +54,6 @@ func makeSamples() []Message {
 		},
 		&Cosignature{SignedStatement: cosignature},
 		&QCRequest{Epoch: 1},
-		&Bundle{QC: *qc},
 		&ClockRequest{RequestedAt: 1},
 		&ClockReply{RequestedAt: 1, SteadyTime: 2, CouncilTime: 3},
 		batch,

@@ -134,8 +134,7 @@ const (
 	originMessage
 	// originCurrentVote is originMessage for a vote in the member's view and window of heights.
 	originCurrentVote
-	// originBundle and originVerified have a verified signature.
-	originBundle
+	// originVerified has a verified signature.
 	originVerified
 )
 
@@ -148,11 +147,6 @@ func (d *Detector) Observe(now time.Duration, sender certificate.MemberID, state
 // A signer has only two such slots for each block, so a full backlog does not refuse it.
 func (d *Detector) ObserveCurrentVote(now time.Duration, sender certificate.MemberID, vote *certificate.SignedStatement) {
 	d.observe(now, sender, vote, originCurrentVote)
-}
-
-// ObserveBundledVote is ObserveCurrentVote for a vote that the member has verified from a bundle.
-func (d *Detector) ObserveBundledVote(now time.Duration, vote *certificate.SignedStatement) {
-	d.observe(now, vote.Signer, vote, originBundle)
 }
 
 // ObserveGossip takes the unverified statements of a gossip message.
@@ -204,7 +198,7 @@ func (d *Detector) ObserveCommit(header *certificate.Header, hash certificate.Ha
 
 // observe compares statement with the store, and returns its record unless it is refused.
 func (d *Detector) observe(now time.Duration, sender certificate.MemberID, statement *certificate.SignedStatement, from origin) (record, bool) {
-	return d.observeArrival(now, arrival{SignedStatement: statement, sender: sender, from: from, isVerified: from >= originBundle})
+	return d.observeArrival(now, arrival{SignedStatement: statement, sender: sender, from: from, isVerified: from == originVerified})
 }
 
 func (d *Detector) observeArrival(now time.Duration, arrived arrival) (record, bool) {

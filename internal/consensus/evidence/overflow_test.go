@@ -94,41 +94,29 @@ func TestPairAtOneMemberIsFoundDespiteFullBacklog(t *testing.T) {
 
 // Ten members vote for a false block in every round, which is twice the limit on gossip. One of them signs a single pair.
 func TestSplitPairIsFoundAmongFalseVotesForEveryRound(t *testing.T) {
-	observers := map[string]func(n *network, recipient int, vote *certificate.SignedStatement){
-		"message": func(n *network, recipient int, vote *certificate.SignedStatement) {
-			n.detectors[recipient].ObserveCurrentVote(n.now, vote.Signer, vote)
-		},
-		"bundle": func(n *network, recipient int, vote *certificate.SignedStatement) {
-			n.detectors[recipient].ObserveBundledVote(n.now, vote)
-		},
-	}
-	for name, observe := range observers {
-		for _, isOtherHalfTrue := range []bool{false, true} {
-			t.Run(name, func(t *testing.T) {
-				const pairHeight = 100
-				n := newNetwork(t)
-				var otherHalf certificate.Statement
-				for height := uint64(1); height <= pairHeight+uint64(settleTimeout/passInterval)+2; height++ {
-					vote, _ := n.commit(height)
-					n.fillBacklogs()
-					for id := certificate.MemberID(firstByzantineID); id < 31; id++ {
-						observe(n, 0, n.sign(id, alterHash(vote)))
-					}
-					switch height {
-					case pairHeight:
-						if otherHalf = vote; !isOtherHalfTrue {
-							otherHalf.Hash[1] ^= 1
-						}
-					case pairHeight + uint64(time.Second/passInterval):
-						n.requireAccused(t)
-						observe(n, 1, n.sign(30, otherHalf))
-					}
-					n.runFor(passInterval)
+	for _, isOtherHalfTrue := range []bool{false, true} {
+		const pairHeight = 100
+		n := newNetwork(t)
+		var otherHalf certificate.Statement
+		for height := uint64(1); height <= pairHeight+uint64(settleTimeout/passInterval)+2; height++ {
+			vote, _ := n.commit(height)
+			n.fillBacklogs()
+			for id := certificate.MemberID(firstByzantineID); id < 31; id++ {
+				n.detectors[0].ObserveCurrentVote(n.now, id, n.sign(id, alterHash(vote)))
+			}
+			switch height {
+			case pairHeight:
+				if otherHalf = vote; !isOtherHalfTrue {
+					otherHalf.Hash[1] ^= 1
 				}
-				n.requireAccused(t, 30)
-				require.Equal(t, "whether the backlog is bounded", len(n.detectors[0].members[29].queue) <= maxBacklog, true)
-			})
+			case pairHeight + uint64(time.Second/passInterval):
+				n.requireAccused(t)
+				n.detectors[1].ObserveCurrentVote(n.now, 30, n.sign(30, otherHalf))
+			}
+			n.runFor(passInterval)
 		}
+		n.requireAccused(t, 30)
+		require.Equal(t, "whether the backlog is bounded", len(n.detectors[0].members[29].queue) <= maxBacklog, true)
 	}
 }
 

@@ -68,7 +68,7 @@ func checkPairAroundDecoys(t *testing.T, decoySigner certificate.MemberID, isFir
 		n.observeInQC(vote)
 	}
 	for sequence := range maxArchivedCount + 10 {
-		n.detectors[0].ObserveVerified(n.now, n.sign(decoySigner, makeDecoy(1+sequence))) // as from a bundle
+		n.detectors[0].ObserveVerified(n.now, n.sign(decoySigner, makeDecoy(1+sequence)))
 		n.runFor(passInterval)
 	}
 	n.runFor(retention + 2*settleTimeout) // member 1 got each decoy by gossip, settleTimeout later

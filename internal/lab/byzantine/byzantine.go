@@ -142,7 +142,7 @@ func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message)
 		return b.findFault(faults.MuteLeader, faults.SlowLeader, faults.Censorship, faults.WithholdRequests) == nil
 	case *wire.Votes:
 		return b.filterVotes(to, message)
-	case *wire.QC, *wire.Bundle, *wire.Manifest:
+	case *wire.QC, *wire.Manifest:
 		return b.filterRelayed(to, message)
 	case *wire.Blocks:
 		return b.filterBlocks(to, message)

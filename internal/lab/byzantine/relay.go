@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// filterRelayed applies the faults in force to a QC, a bundle, or another member's cut, manifest or batch.
+// filterRelayed applies the faults in force to a QC, or to another member's cut, manifest or batch.
 func (b *Behavior) filterRelayed(to certificate.MemberID, message wire.Message) bool {
 	switch fault := b.findFault(faults.DropRelayed, faults.CorruptRelayed, faults.SlowRelayed); {
 	case fault == nil:
@@ -40,8 +40,6 @@ func corruptRelayed(message wire.Message) wire.Message {
 		return &altered
 	case *wire.QC:
 		return &wire.QC{QC: corruptSignature(message.QC)}
-	case *wire.Bundle:
-		return &wire.Bundle{QC: corruptSignature(message.QC)}
 	}
 	return message
 }

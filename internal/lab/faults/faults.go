@@ -75,7 +75,7 @@ const (
 	SlowResponses Kind = "slow_responses"
 	// WithholdRequests forwards none of its clients' requests, but answers if another member does. It acknowledges no manifest.
 	WithholdRequests Kind = "withhold_requests"
-	// DropRelayed drops the QCs and bundles that it should relay, and its answers with other members' cuts, manifests and batches.
+	// DropRelayed drops the QCs that it should relay, and its answers with other members' cuts, manifests and batches.
 	DropRelayed Kind = "drop_relayed"
 	// CorruptRelayed alters those messages.
 	CorruptRelayed Kind = "corrupt_relayed"

@@ -10,50 +10,23 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-func TestOnlyCriticalSitesSendVotesBesideTheirBundles(t *testing.T) {
+func TestEachVoteGoesOnceToEachRelay(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, 31)
-	s.useNationalWAN()
-	s.runFor(time.Second)
+	s := startRelayScenario(t)
 	defer s.offerLoad(relayedLoadInterval, s.nodes)()
-	s.runFor(600 * time.Millisecond)
-	firstHeight, voteCount, bundleCount, leadersSources := s.checker.getTip().Height, 0, 0, map[int]bool{}
+	recipients := map[certificate.SignedStatement][]certificate.MemberID{}
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		if isMessageOfType[*wire.Bundle](from, to, message) {
-			bundleCount++
-		} else if from.site != to.site && isMessageOfType[*wire.Votes](from, to, message) {
-			if voteCount++; to.id == 5 && carriesVote(message, certificate.KindPrepare) && !carriesVote(message, certificate.KindCommit) {
-				leadersSources[from.site] = true
+		if votes, isVotes := message.(*wire.Votes); isVotes && from.id > 5 {
+			for _, vote := range votes.Votes {
+				recipients[vote] = append(recipients[vote], to.id)
 			}
 		}
 		return false
 	})
 	s.runFor(300 * time.Millisecond)
-	blockCount := int(s.checker.getTip().Height - firstHeight)
-	s.require(len(leadersSources) == 1 && leadersSources[3], fmt.Sprintf("direct prepare votes at the leader's relay from site 3, its third nearest, not from %v", leadersSources))
-	// Without bundles, 248 votes cross between sites. Each of 5 relays sends 4 bundles in each phase, and 4 more for a late vote.
-	s.require(voteCount <= 124*blockCount && bundleCount >= 38*blockCount && bundleCount <= 80*blockCount,
-		fmt.Sprintf("at most 124 votes and about 40 to 80 bundles for each of %d blocks, not %d and %d in all", blockCount, voteCount, bundleCount))
-	t.Logf("%d votes and %d bundles between sites for each block", voteCount/blockCount, bundleCount/blockCount)
-}
-
-func TestRelaysThatSuppressVotesCostOneShortDelay(t *testing.T) {
-	t.Parallel()
-	withholdCommitBundles := func(a *adversary, from *node, message wire.Message, targets []*node) bool {
-		return carriesVote(message, certificate.KindCommit) && a.withholdBundles(from, message, targets)
-	}
-	for name, suppress := range map[string]rewrite{
-		"withheld bundles": (*adversary).withholdBundles, "withheld commit bundles": withholdCommitBundles, "forged bundles": (*adversary).forgeBundles,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startRelayScenario(t, 1, 2, 3, 4)
-			s.require(s.nodes[5].process.route.TakesBundles, "the leader's relay to take bundles")
-			s.adversary.rewrites = []rewrite{suppress}
-			s.requireLongestWait(s.nodes[5:], relayedLoadInterval, 400*time.Millisecond, 150*time.Millisecond)
-			s.requireLongestWait(s.nodes[5:], 10*time.Millisecond, time.Second, 60*time.Millisecond)
-			s.require(!s.nodes[5].process.route.TakesBundles && !s.nodes[0].process.route.TakesBundles && getStatus(s.nodes[0]).View == 0, "direct votes and no view change")
-		})
+	s.require(len(recipients) > 500, fmt.Sprintf("over 500 votes, not %d", len(recipients)))
+	for _, ids := range recipients {
+		s.require(slices.Equal(ids, []certificate.MemberID{1, 2, 3, 4, 5}), fmt.Sprintf("a vote to go to the five relays, not to %v", ids))
 	}
 }
 
@@ -73,18 +46,20 @@ func TestForgedVoteCannotGetRelayIgnored(t *testing.T) {
 	s.require(!slices.ContainsFunc(s.nodes, func(member *node) bool { return member.process.replica.IsIgnoring(relay.id) }), "no penalty for its relay")
 }
 
-// One vote goes to the signer's own relay, and the other through a Byzantine relay to one further site.
-func TestVoteSplitBetweenBundlesIsConvicted(t *testing.T) {
+// One vote goes to the signer's own relay, and the other only to the relay of one further site.
+func TestVoteSplitBetweenRelaysIsConvicted(t *testing.T) {
 	t.Parallel()
 	s := startRelayScenario(t, 2, 6)
 	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, _ []*node) bool {
-		if votes, isVotes := message.(*wire.Votes); isVotes && from.id == 6 {
-			statement := votes.Votes[0].Statement
-			statement.Hash[0] ^= 1
-			forged := certificate.QC{Statement: statement, Signers: []certificate.MemberID{6}, Signatures: []certificate.Signature{a.sign(from, statement).Signature}}
-			s.send(s.nodes[2], &wire.Bundle{QC: forged}, s.nodes[3])
+		votes, isVotes := message.(*wire.Votes)
+		if !isVotes || from.id != 6 {
+			return false
 		}
-		return false
+		statement := votes.Votes[0].Statement
+		statement.Hash[0] ^= 1
+		s.send(from, message, s.nodes[1])
+		s.send(from, &wire.Votes{Votes: []certificate.SignedStatement{a.sign(from, statement)}}, s.nodes[3])
+		return true
 	}}
 	s.requireCertificate(s.nodes[7:], time.Second)
 	s.runFor(time.Second)

@@ -1,0 +1,38 @@
+# Responsive relays, and votes without bundles
+
+## Problem
+
+In the main job on 31 machines of 4 cores, each round of votes took 7 ms more than its propagation, and 10 to 17 ms more for the slowest 1% of requests.
+A site's relay was always its lowest ID, however much CPU time its host withheld. A cut, both rounds of the site's votes and both QCs passed through it.
+
+[Bundles](vote-routing.md#bundles-after-all) had been measured on an idle machine, where a site's votes arrive within 1 ms. On separate machines they are 2 to 8 ms apart.
+So a relay sent about one bundle for each vote, and every site was critical to someone. A relay made 4,800 writes a second, against the leader's 1,800, and a follower already sent each vote about five times.
+
+## Method
+
+The simulator ran 31 members on hosts of 4 cores at 200%, with 1,000 light clients and 3,800 requests a second. Each host also lost 10 to 70% of its CPU time, mostly near 10%, and stalled
+for half of that share, in stalls with a mean of 3 to 15 ms. Its port took 20 µs a frame. That gives about the real median and tail. Each cell has four seeds, and times are in milliseconds.
+
+| Routing | p50 | p99 | Votes and bundles in a block |
+|---|---|---|---|
+| Bundles, and direct copies from critical sites | 88, 82, 66, 83 | 155, 152, 96, 152 | 380, 314, 317, 356 |
+| Each vote to every relay | 82, 76, 66, 79 | 146, 127, 97, 138 | 350, 322, 307, 339 |
+| The same, with relays chosen by their response delay | 80, 74, 65, 78 | 142, 133, 97, 129 | 278, 271, 315, 279 |
+
+So bundles saved no message on such hosts, and they are deleted. The last version with them is `d580c500`. On one idle machine they had saved about one core of 18.
+
+## The choice of a relay
+
+| Measure of a member's speed | Verdict |
+|---|---|
+| The time of its votes | It omits the network interface and the wait for a core, which are most of a relay's delay. |
+| Each user's own round trips to the candidates | Users disagree, and each further relay costs every member a copy of each vote. |
+| Its own round trips to a quorum, above their minimum | Chosen. Heartbeats give 300 samples a second, and every member of a site sees the same figure. |
+
+A Byzantine member can report a false figure and become its site's relay. The attacker could already choose the lowest IDs, so no bound changes. Two such members could have taken turns to restart their users' timers, so those now outlast a change of relay.
+
+A change of relay used to lose the votes and cuts that were in flight, which cost a timeout. The previous route now stays in effect for one timeout, so a relay can be replaced as soon as another member is faster.
+
+A member that was slow itself used to time out its relay, and then had to read every vote. Its timeout now includes twice its own response delay.
+
+**Not built: two relays for each site.** That hides a relay's sudden stall, but doubles the votes and the copies of each cut. A request also depends on its origin and the leader, so the best of six machines is the smallest part of that risk.
