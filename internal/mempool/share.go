@@ -77,7 +77,12 @@ func (p *Pool) MarkCongested(latency time.Duration) {
 	if now >= meter.activeUntil {
 		meter.capacity, meter.peakCapacity = sample, 0
 	}
-	meter.capacity += (sample - meter.capacity) / 4
+	// The first samples include time before the load began, and a short congestion ends before an average has outgrown them.
+	if sample > meter.capacity {
+		meter.capacity += (sample - meter.capacity) * 3 / 4
+	} else {
+		meter.capacity += (sample - meter.capacity) / 4
+	}
 	meter.peakCapacity = max(meter.peakCapacity, meter.capacity)
 	// If the delay has another cause, the samples show only what the shares have allowed.
 	meter.targetRate, meter.activeUntil = targetUtilization*max(meter.capacity, meter.peakCapacity*2/3), now+throttleDuration

@@ -53,6 +53,8 @@ type Pacemaker struct {
 	sampledHeight         uint64
 	// committedAt is the time of the last commit, and blockArrivedAt that at which its block arrived.
 	committedAt, blockArrivedAt time.Duration
+	// graceEndedAt is the time of the commit that ended isStarting, or 0. No earlier time counts against the leader.
+	graceEndedAt time.Duration
 
 	sites map[string]siteRecord
 
@@ -150,6 +152,9 @@ func (p *Pacemaker) ObserveView(cause ViewCause) {
 
 // ObserveCommit reports a commit whose last block arrived at arrivedAt.
 func (p *Pacemaker) ObserveCommit(arrivedAt time.Duration) {
+	if p.isStarting() {
+		p.graceEndedAt = p.now
+	}
 	p.committedAt, p.blockArrivedAt = p.now, arrivedAt
 	p.tenure.hasCommitted = p.tenure.hasCommitted || p.core.HasViewCommitted()
 }
