@@ -21,10 +21,14 @@ const (
 	// loneCutInterval follows a cut that carried a single request, so a
 	// sequential client does not wait for a batch that will not come.
 	loneCutInterval = 4 * time.Millisecond
-	// pipelineDepth is the usual number of cuts in flight. The interval stretches on a slow
-	// network or machine to keep it, and followers with a backlog demand it.
+	// pipelineDepth is the number of cuts in flight that followers with a backlog demand.
 	pipelineDepth = CutWindow / 2
-	// A cut holds only wire.MaxInlineSize inline, so a stretched interval would overflow it below maxInlineRate.
+	// usualCutCount is the usual number of cuts in flight. The interval stretches on a slow network or machine to keep it.
+	usualCutCount = 5
+	// originInlineShare is what a cut holds of each origin, even beyond wire.MaxInlineSize in all. So a late cut
+	// of many origins drops nothing, and f origins that fill their share add little to the leader's traffic.
+	originInlineShare = 32
+	// A cut of few origins holds only wire.MaxInlineSize inline, so a stretched interval would overflow it below maxInlineRate.
 	// Once earlyCutSize waits, the interval is at most earlyCutInterval. That does not hold with a backlog or
 	// without a WAN, where the latency is work, to which more blocks would add.
 	earlyCutSize     = wire.MaxInlineSize * 3 / 4
@@ -82,18 +86,22 @@ func (o *Orderer) closeInlinePath(origin certificate.MemberID) {
 	o.view.leader.inline = slices.DeleteFunc(o.view.leader.inline, func(group wire.InlineGroup) bool { return group.Origin == origin })
 }
 
-// takeInline gives each origin an equal part of wire.MaxInlineSize, and drops the rest, which the origins then put in batches.
+// takeInline gives each origin an equal part of wire.MaxInlineSize, or else its originInlineShare. It drops the rest, which the origins then put in batches.
 func (s *leaderState) takeInline() []wire.InlineGroup {
 	groups := s.inline
 	s.inline = nil
-	counts, sizes, room := make([]int, len(groups)), make([]int, len(groups)), wire.MaxInlineSize
+	counts, sizes, totalSize := make([]int, len(groups)), make([]int, len(groups)), 0
 	for {
 		next, nextSize := -1, 0
 		for i, group := range groups {
 			if counts[i] == len(group.Inputs) {
 				continue
 			}
-			if size := wire.GetUnitCount(len(group.Inputs[counts[i]])); size <= room && (next < 0 || sizes[i]+size < sizes[next]+nextSize) {
+			size, limit := wire.GetUnitCount(len(group.Inputs[counts[i]])), wire.MaxInlineSize
+			if sizes[i]+size <= originInlineShare {
+				limit = wire.MaxCutInlineSize
+			}
+			if totalSize+size <= limit && (next < 0 || sizes[i]+size < sizes[next]+nextSize) {
 				next, nextSize = i, size
 			}
 		}
@@ -102,7 +110,7 @@ func (s *leaderState) takeInline() []wire.InlineGroup {
 		}
 		counts[next]++
 		sizes[next] += nextSize
-		room -= nextSize
+		totalSize += nextSize
 	}
 	for i := range groups {
 		groups[i].Inputs = groups[i].Inputs[:counts[i]]
@@ -208,7 +216,7 @@ func (o *Orderer) getMaxCutInterval() time.Duration { return o.timing.Late / 5 }
 
 func (o *Orderer) getCutInterval(isLone bool) time.Duration {
 	// What exceeds a round trip is work, to which more blocks in flight would only add.
-	interval := max(minCutInterval, o.commitLatency/pipelineDepth, (o.commitLatency-o.timing.UsualLate/5*3/4)/2)
+	interval := max(minCutInterval, o.commitLatency/usualCutCount, (o.commitLatency-o.timing.UsualLate/5*3/4)/2)
 	if o.timing.IsSingleSite {
 		// Without a WAN the latency is all work, to which more blocks in flight would only add.
 		interval = singleSiteCutInterval

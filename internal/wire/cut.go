@@ -85,7 +85,7 @@ func (m *Cut) write(builder *cryptobyte.Builder) {
 func (m *Cut) read(input *cryptobyte.String) bool {
 	inlineSize := 0
 	readGroup := func(group *InlineGroup, input *cryptobyte.String) bool {
-		isValid := codec.ReadByte(input, &group.Origin) && readInputs(input, &group.Inputs, MaxInlineSize-inlineSize)
+		isValid := codec.ReadByte(input, &group.Origin) && readInputs(input, &group.Inputs, min(MaxInlineSize, MaxCutInlineSize-inlineSize))
 		inlineSize += group.Inputs.GetSize()
 		return isValid
 	}

@@ -91,6 +91,7 @@ func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
 }
 
 func TestDecodeRejectsMalformedFrames(t *testing.T) {
+	fullGroup := make(Inputs, MaxInlineSize)
 	malformed := [][]byte{
 		{version, 0}, {version, 255},
 		Encode(&Heartbeat{State: StateObserver + 1}),
@@ -104,7 +105,8 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 		Encode(&Cut{Entries: make([]Entry, 2)}),
 		Encode(&Cut{Inline: make([]InlineGroup, 2)}),
 		Encode(&CutRequest{Timed: make([]Entry, 2)}),
-		Encode(&Cut{Inline: []InlineGroup{{Origin: 0, Inputs: make(Inputs, MaxInlineSize)}, {Origin: 1, Inputs: make(Inputs, 1)}}}),
+		Encode(&Cut{Inline: []InlineGroup{{Origin: 0, Inputs: make(Inputs, MaxInlineSize+1)}}}),
+		Encode(&Cut{Inline: []InlineGroup{{0, fullGroup}, {1, fullGroup}, {2, fullGroup}, {3, fullGroup}, {4, make(Inputs, 1)}}}),
 		Encode(&Votes{Votes: make([]certificate.SignedStatement, 1)}),
 		Encode(&Votes{Votes: slices.Repeat([]certificate.SignedStatement{{Statement: certificate.Statement{Kind: certificate.KindCommit}}}, MaxStatementCount+1)}),
 		Encode(&Blocks{Blocks: slices.Repeat([]*certificate.Block{{}}, MaxBlockCount+1)}),
