@@ -39,4 +39,4 @@ That cutoff moves with each block, so it is rounded down to a day: members that 
 
 ## What remains
 
-A member acts on a block that is up to 5 s old, and a request that it has sent cannot be recalled. So each member can delete for up to 5 s after a hold if it is cut off at that moment, and otherwise one more file or object.
+A request that a member has sent cannot be recalled, so it can delete one more object after a hold. A cut-off member [deletes no more than that](bugs/storage/cut-off-member-deletes-after-a-hold.md).

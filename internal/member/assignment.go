@@ -43,6 +43,10 @@ func (m *member) verifyAssignedSegments(ctx context.Context, membership *certifi
 	if err != nil {
 		return false, err
 	}
+	// The statement releases the retiring machines, which may have the only copy of a held segment.
+	if err := m.fetchHeldSegments(ctx); err != nil {
+		return false, err
+	}
 	// The store has used the assignment of the latest membership.
 	if latest := m.ledger.Council().Membership(); latest.Hash() != membership.Hash() {
 		return false, fmt.Errorf("membership %d is not the latest, which is %d", membership.Sequence(), latest.Sequence())

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
@@ -36,6 +39,7 @@ func (m *member) startRetention(factory promauto.Factory) {
 	})
 	synchronizer := &snapshotSynchronizer{member: m, client: m.newSyncClient(snapshotFetchBytesPerSecond)}
 	m.runStorageTask("snapshots", factory, synchronizer.runPass)
+	m.runStorageTask("held", factory, (&heldFetcher{member: m}).runPass)
 	addGauge := func(name, help string, read func(state.Retention) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(m.ledger.Machine.Directory().GetRetention()) })
 	}
@@ -53,6 +57,21 @@ func (m *member) getDeletionLimit() certificate.Timestamp {
 		return 0
 	}
 	return m.ledger.GetDeletionLimit()
+}
+
+// waitForLaterBlock returns once the state has a block that was built after the call, and so every legal hold that was
+// committed before it. It fails if the member stops being current first, as one that is cut off does.
+func (m *member) waitForLaterBlock(ctx context.Context) error {
+	callTime := max(m.status.Load().GetTimes(m.readClock()).Council, m.ledger.Store.Tip().Header.Time)
+	for m.ledger.Machine.Directory().Time() <= callTime {
+		if !m.isCurrent() {
+			return errors.New("the member is not current")
+		}
+		if err := wait.Sleep(ctx, confirmationWaitInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayBeDeleted lets a member that knows of no retention upload, however old its log: the council may be halted, and

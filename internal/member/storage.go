@@ -38,6 +38,7 @@ func (m *member) startStorage() error {
 	factory := promauto.With(m.metrics.registry)
 	m.ledger.Store.SetAssignment(m.newAssignment())
 	m.ledger.Store.SetDeletionLimit(m.getDeletionLimit)
+	m.ledger.Store.SetDeletionBarrier(m.waitForLaterBlock)
 	m.newSyncClient(statesync.MaxDownloadRate).UseHolders()
 	if err := m.startArchiver(factory); err != nil {
 		return err
@@ -123,7 +124,7 @@ func (m *member) selectRepairable(gaps []logstore.Gap) []logstore.Gap {
 		freeBytes = math.MaxUint64
 	}
 	if freeBytes < archive.MinFreeBytes {
-		gaps = slices.DeleteFunc(gaps, func(gap logstore.Gap) bool { return gap.IsEvicted })
+		gaps = slices.DeleteFunc(gaps, func(gap logstore.Gap) bool { return gap.IsEvicted || gap.IsHeld })
 	}
 	if m.archiver == nil {
 		return gaps

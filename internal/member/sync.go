@@ -57,6 +57,7 @@ func (m *member) newSyncConfig(bytesPerSecond int) statesync.Config {
 func (m *member) startSync() {
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
 	server.IsCurrent = m.isCurrent
+	server.SearchIndexes = m.indexer.GetDirectory()
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {
 			stream = m.options.WrapStream(stream)

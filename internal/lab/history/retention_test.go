@@ -10,11 +10,9 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
-	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
-	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -86,38 +84,15 @@ func TestMembersDeleteAndANewOneJoins(t *testing.T) {
 func TestMemberThatMissedALegalHoldDeletesNothing(t *testing.T) {
 	t.Parallel()
 	const id = 0
-	directory := generateCouncil(t, 4, Options{RequestCount: 40_000, Rate: 20, RetentionDays: 90, layout: smallLayout})
-	require.NoError(t, installTemplates(directory, nil, smallLayout))
-	oldest := require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(getLogPath(directory, id))))[0]
-	// The others would delete as soon as they have a quorum, so their storage tasks do not run.
-	startOthers := func(t *testing.T) {
-		for other := certificate.MemberID(1); other < 4; other++ {
-			startMember(t, member.Options{
-				Directory: provision.GetMemberPath(directory, other), Ledger: ledger.Options{Store: logstore.Options{Layout: smallLayout}}, StorageTaskInterval: maxDuration,
-			})
-		}
-	}
+	directory, oldest := generateExpiringCouncil(t)
 	var holdIndex uint64
 	t.Run("the others commit a hold", func(t *testing.T) {
-		startOthers(t)
-		councilClient, administrator, err := provision.Connect(directory, "admin-0")
-		require.NoError(t, err)
-		defer councilClient.Close()
-		request := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangePlaceHold, LegalHold: "case-1"}}, "test"))[0]
-		holdIndex = require.Value(councilClient.Submit(counciltest.NewContext(t), administrator, *request)).Certificate.Index
+		startMembersWithoutStorageTasks(t, directory, 1, 2, 3)
+		holdIndex = placeHold(t, directory)
 	})
 	messages := runSelectedMembers(t, directory, id, id)
 	require.WaitUntil(t, counciltest.Timeout, "the member has polled its peers in vain", func() bool { return countMessages(messages, "cannot confirm the membership") > 0 })
-	startOthers(t)
-	councilClient, auditor, err := provision.Connect(directory, "auditor-0")
-	require.NoError(t, err)
-	defer councilClient.Close()
-	lateMember := client.New(councilClient.Council(), client.Options{Members: []certificate.MemberID{id}, MaxPinAge: maxDuration})
-	defer lateMember.Close()
-	ctx := counciltest.NewContext(t)
-	require.WaitUntil(t, counciltest.Timeout, "the member has the hold", func() bool {
-		_, err := lateMember.Prove(ctx, auditor, holdIndex)
-		return err == nil
-	})
-	require.Equal(t, "the members that store the first segment", len(listStoringMembers(directory, logstore.SealedSegment{SegmentRange: oldest})), 4)
+	startMembersWithoutStorageTasks(t, directory, 1, 2, 3)
+	waitUntilProved(t, directory, id, holdIndex)
+	require.Equal(t, "the members that store the first segment", len(listStoringMembers(directory, oldest)), 4)
 }

@@ -54,7 +54,7 @@ type expiredObject struct {
 
 // DeleteExpired deletes the objects of the segments and snapshots that the store has deleted at least delay before now.
 // The other members need that time to move their own start, and would otherwise take the deletion for damage.
-// Each object is the last copy, so each needs the consent of Store.CanDelete. One whose deletion the
+// Each object is the last copy, so each needs its own Store.ConfirmDeletion. One whose deletion the
 // server refuses delays no other. DeleteExpired must not run concurrently with Synchronize.
 func (a *Archiver) DeleteExpired(ctx context.Context, now time.Time, delay time.Duration) error {
 	schedule, current := &a.deletion, deletionBound{a.store.GetStart(), a.store.GetMinIndex()}
@@ -69,7 +69,11 @@ func (a *Archiver) DeleteExpired(ctx context.Context, now time.Time, delay time.
 	}
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	objects, err := a.listExpiredObjects(ctx, deletionBound{schedule.due.start, min(schedule.due.minIndex, current.minIndex)})
+	bound := deletionBound{schedule.due.start, min(schedule.due.minIndex, current.minIndex)}
+	if current.start.BlockCount < bound.start.BlockCount { // the store has fetched held segments again
+		bound.start = current.start
+	}
+	objects, err := a.listExpiredObjects(ctx, bound)
 	if err == nil {
 		schedule.refusedTime, err = a.deleteObjects(ctx, objects)
 	}
@@ -125,8 +129,8 @@ func (a *Archiver) deleteObjects(ctx context.Context, objects []expiredObject) (
 
 // deleteObject cancels its request once Store.CanDelete refuses, since a dial can stall and the client repeats a failed request.
 func (a *Archiver) deleteObject(ctx context.Context, object expiredObject) error {
-	if !a.store.CanDelete(object.time) {
-		return errOverDeletionLimit
+	if !a.store.ConfirmDeletion(ctx, object.time) {
+		return cmp.Or(ctx.Err(), errOverDeletionLimit)
 	}
 	var group sync.WaitGroup
 	defer group.Wait()

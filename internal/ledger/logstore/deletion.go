@@ -17,7 +17,8 @@ import (
 
 // A deletion has two steps, and each commits by replacing one file. SetMinIndex ends the store's
 // duty to hold earlier segments. DeleteExpired stores their Edge, and only then removes their files.
-// A legal hold can arrive at any moment, so each removal first asks CanDelete.
+// A legal hold can arrive at any moment, so each removal first asks CanDelete. The store may hear of it late,
+// so ConfirmDeletion separates the steps: no entry is removed that the store still served when the hold was committed.
 
 const (
 	logStartName  = "log-start"
@@ -30,7 +31,7 @@ const (
 // ErrDeleted is ErrUnavailable for data that has been deleted after the council's retention.
 var ErrDeleted = fmt.Errorf("the retention has ended: %w", segment.ErrUnavailable)
 
-// logStart says which part of the log a store must hold. Its edge only moves forward.
+// logStart says which part of the log a store must hold. Only LowerStart moves its edge back.
 type logStart struct {
 	// minIndex is the first entry that must be kept. The segment that holds it is kept whole.
 	minIndex uint64
@@ -41,6 +42,8 @@ type logStart struct {
 func (l *logStart) isExpired(end segment.Position) bool {
 	return l.minIndex > 0 && end.LogSize <= l.minIndex
 }
+
+func (l *logStart) isRetained(end segment.Position) bool { return !l.isExpired(end) }
 
 func (l *logStart) encode(councilID segment.Hash) []byte {
 	return segment.EncodeRecord(logStartMagic, 0, func(builder *cryptobyte.Builder) {
@@ -105,6 +108,17 @@ func (s *Store) CanDelete(blockTime certificate.Timestamp) bool {
 	return getLimit == nil || max(blockTime, 1) <= (*getLimit)()
 }
 
+// SetDeletionBarrier sets the function that returns nil once the deletion limit reflects every block that was committed before its call.
+func (s *Store) SetDeletionBarrier(waitForLimit func(context.Context) error) {
+	s.deletionBarrier.Store(&waitForLimit)
+}
+
+// ConfirmDeletion is CanDelete under a limit that is no older than the call. It waits for the barrier, and is false if that fails.
+func (s *Store) ConfirmDeletion(ctx context.Context, blockTime certificate.Timestamp) bool {
+	waitForLimit := s.deletionBarrier.Load()
+	return s.CanDelete(blockTime) && (waitForLimit == nil || (*waitForLimit)(ctx) == nil && s.CanDelete(blockTime))
+}
+
 // GetMinIndex returns the first entry that the store must keep.
 func (s *Store) GetMinIndex() uint64 { return s.view.Load().start.minIndex }
 
@@ -163,7 +177,7 @@ func (s *Store) DeleteExpired(ctx context.Context, source EdgeSource) error {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	for isMoved := true; isMoved; {
-		if err := s.removeSegmentsBefore(s.GetStart()); err != nil {
+		if err := s.removeSegmentsBefore(ctx, s.GetStart()); err != nil {
 			return fmt.Errorf("delete the log before index %d: %w", s.GetStart().LogSize, err)
 		}
 		var err error
@@ -172,7 +186,7 @@ func (s *Store) DeleteExpired(ctx context.Context, source EdgeSource) error {
 			return err
 		}
 	}
-	return s.removeLeftoversBefore(s.GetStart())
+	return s.removeLeftoversBefore(ctx, s.GetStart())
 }
 
 // advanceStart moves the start one step towards the segment that holds the minimum index.
@@ -256,7 +270,10 @@ func (s *Store) fetchEdge(ctx context.Context, start segment.Position, source Ed
 }
 
 // removeSegmentsBefore removes the sealed segments before start, oldest first, while CanDelete allows it.
-func (s *Store) removeSegmentsBefore(start segment.Position) error {
+func (s *Store) removeSegmentsBefore(ctx context.Context, start segment.Position) error {
+	if !s.HasSegmentBefore(start.LogSize) || !s.ConfirmDeletion(ctx, s.ListSealed()[0].End.Time) {
+		return ctx.Err()
+	}
 	for removedCount := 0; ; removedCount++ {
 		isRemoved, err := s.removeOldestSegment(start)
 		if err != nil || !isRemoved {
@@ -285,8 +302,8 @@ func (s *Store) removeOldestSegment(start segment.Position) (isRemoved bool, err
 }
 
 // removeLeftoversBefore goes by the directory's listing, so it removes what an interrupted deletion or eviction has left.
-func (s *Store) removeLeftoversBefore(start segment.Position) error {
-	if s.cleanedStart == start || !s.CanDelete(start.Time) {
+func (s *Store) removeLeftoversBefore(ctx context.Context, start segment.Position) error {
+	if s.cleanedStart == start || !s.ConfirmDeletion(ctx, start.Time) {
 		return nil
 	}
 	s.restoreMutex.Lock()

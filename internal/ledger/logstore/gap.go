@@ -17,6 +17,8 @@ type Gap struct {
 	IsDamaged bool
 	// IsEvicted means that the gap is one segment from ListEvictedAssigned.
 	IsEvicted bool
+	// IsHeld means that the gap is from ListHeldGaps.
+	IsHeld bool
 }
 
 // IsMissing reports whether the store has no file for the gap, so that its segments are unknown.
@@ -100,14 +102,18 @@ func (s *Store) clearDamage(segment segment.SegmentRange) {
 // is the order in which Restore can verify them.
 func (s *Store) Gaps() []Gap {
 	current := s.view.Load()
-	var gaps []Gap
-	for _, missing := range current.listMissing() {
+	return s.listGaps(current, current.start.isRetained)
+}
+
+// listGaps returns the missing and damaged parts of current for whose end isSelected is true, newest first.
+func (s *Store) listGaps(current *view, isSelected func(end segment.Position) bool) (gaps []Gap) {
+	for _, missing := range current.selectMissing(isSelected) {
 		gaps = append(gaps, Gap{FirstHeight: missing.Start.BlockCount, LastHeight: missing.End.BlockCount - 1})
 	}
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	for height := range s.damaged {
-		if segment, found := current.findWritten(segment.NewHeightTarget(height)); found && !current.start.isExpired(segment.End) {
+		if segment, found := current.findWritten(segment.NewHeightTarget(height)); found && isSelected(segment.End) {
 			gaps = append(gaps, Gap{FirstHeight: height, LastHeight: segment.End.BlockCount - 1, IsDamaged: true})
 		}
 	}
@@ -116,10 +122,12 @@ func (s *Store) Gaps() []Gap {
 }
 
 // listMissing returns, in order, the ranges that no segment holds, without those that are expired.
-func (v *view) listMissing() (missing []segment.SegmentRange) {
+func (v *view) listMissing() []segment.SegmentRange { return v.selectMissing(v.start.isRetained) }
+
+func (v *view) selectMissing(isSelected func(end segment.Position) bool) (missing []segment.SegmentRange) {
 	var previousEnd segment.Position
 	addMissing := func(end segment.Position) {
-		if previousEnd.BlockCount < end.BlockCount && !v.start.isExpired(end) {
+		if previousEnd.BlockCount < end.BlockCount && isSelected(end) {
 			missing = append(missing, segment.SegmentRange{Start: previousEnd, End: end})
 		}
 	}

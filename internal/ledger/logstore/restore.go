@@ -19,24 +19,36 @@ import (
 func (s *Store) Restore(ctx context.Context, gap Gap, source Source, verifyQC func(*certificate.CertifiedHeader) error) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
-	if !slices.ContainsFunc(s.Gaps(), gap.isSameAs) && (!gap.IsEvicted || !s.isEvictedAt(gap.FirstHeight)) {
+	gaps := s.Gaps()
+	if gap.IsHeld {
+		gaps = s.ListHeldGaps(0)
+	}
+	if !slices.ContainsFunc(gaps, gap.isSameAs) && (!gap.IsEvicted || !s.isEvictedAt(gap.FirstHeight)) {
 		return nil // another call has restored it
 	}
-	return s.restoreGap(ctx, gap, nil, source, verifyQC)
+	return s.restoreGap(ctx, gap, segment.Hash{}, source, verifyQC)
 }
 
-// RestoreBefore is Restore for the segment before successor, a frame in a
-// missing gap that the caller has authenticated. It divides the gap in two.
+// RestoreBefore is RestoreUpTo for the segment before successor, a frame that the caller has authenticated.
 func (s *Store) RestoreBefore(ctx context.Context, successor *segment.Frame, source Source, verifyQC segment.VerifyQCFunc) error {
+	if !s.layout.IsFirstOfSegment(successor) {
+		return fmt.Errorf("height %d does not start a segment", successor.FirstHeight())
+	}
+	return s.RestoreUpTo(ctx, &successor.Parent, source, verifyQC)
+}
+
+// RestoreUpTo is Restore for the segment that ends with last, a header in a missing gap, which it may
+// divide in two. The caller has authenticated last, and that it ends a segment.
+func (s *Store) RestoreUpTo(ctx context.Context, last *certificate.Header, source Source, verifyQC segment.VerifyQCFunc) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
-	height := successor.FirstHeight()
-	for _, gap := range s.Gaps() {
-		if !gap.IsDamaged && gap.FirstHeight < height && height <= gap.LastHeight && s.layout.IsFirstOfSegment(successor) {
-			return s.restoreGap(ctx, Gap{FirstHeight: gap.FirstHeight, LastHeight: height - 1}, successor, source, verifyQC)
+	for _, gap := range slices.Concat(s.Gaps(), s.ListHeldGaps(0)) {
+		if gap.IsMissing() && gap.FirstHeight <= last.Height && last.Height <= gap.LastHeight {
+			gap.LastHeight = last.Height
+			return s.restoreGap(ctx, gap, last.Hash(), source, verifyQC)
 		}
 	}
-	return fmt.Errorf("height %d does not start a segment within a gap", height)
+	return fmt.Errorf("height %d is not within a gap", last.Height)
 }
 
 // GetResumeHeight returns the height at which the next Restore of gap resumes, or 0 if it starts anew.
@@ -50,24 +62,27 @@ func (s *Store) GetResumeHeight(gap Gap) uint64 {
 	return s.interrupted.NextHeight
 }
 
-func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *segment.Frame, source Source, verifyQC segment.VerifyQCFunc) error {
+// restoreGap takes the hash of the last header of gap, or zero if the store must authenticate that.
+func (s *Store) restoreGap(ctx context.Context, gap Gap, lastHash segment.Hash, source Source, verifyQC segment.VerifyQCFunc) error {
 	isResumed := s.interrupted != nil && s.interrupted.gap.isSameAs(gap)
-	err := s.runRestoration(ctx, gap, successor, source, verifyQC)
+	err := s.runRestoration(ctx, gap, lastHash, source, verifyQC)
 	if err != nil && isResumed && s.interrupted == nil {
 		// The discarded frames of an earlier source may have been the wrong ones.
-		return s.runRestoration(ctx, gap, successor, source, verifyQC)
+		return s.runRestoration(ctx, gap, lastHash, source, verifyQC)
 	}
 	return err
 }
 
-func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *segment.Frame, source Source, verifyQC segment.VerifyQCFunc) error {
+func (s *Store) runRestoration(ctx context.Context, gap Gap, lastHash segment.Hash, source Source, verifyQC segment.VerifyQCFunc) error {
 	job, err := s.openRestoration(gap)
 	if err != nil {
 		return err
 	}
 	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
-	job.successor = successor
-	job.lastHash = job.readLastHash()
+	job.successor, job.lastHash = nil, lastHash
+	if job.lastHash == (segment.Hash{}) {
+		job.lastHash = job.readLastHash()
+	}
 	if job.lastHash == (segment.Hash{}) {
 		err = job.fetchEvictedSuccessor(gap.LastHeight + 1)
 	}
@@ -115,7 +130,7 @@ type restoration struct {
 	verifyQC func(*certificate.CertifiedHeader) error
 	// successor is the authentic frame after gap, or nil if the store holds it.
 	successor *segment.Frame
-	// LastHash is that of the last header of gap according to the local index, or zero.
+	// LastHash is that of the last header of gap according to the caller or the local index, or zero.
 	lastHash segment.Hash
 	// writer is nil once the store owns it.
 	writer *segment.Writer

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,6 +51,8 @@ type Store struct {
 	verification verificationState
 	// deletionLimit is nil until SetDeletionLimit.
 	deletionLimit atomic.Pointer[func() certificate.Timestamp]
+	// deletionBarrier is nil until SetDeletionBarrier.
+	deletionBarrier atomic.Pointer[func(context.Context) error]
 	// uncheckedSegments await CheckFiles.
 	uncheckedSegments atomic.Pointer[[]segment.SegmentRange]
 	// isArchiveUnreachable is set by SetArchiveReachable.

@@ -19,7 +19,7 @@ import (
 // maxUnreadableCount calls take a member an hour, in which it repairs a segment that any peer has.
 const maxUnreadableCount = 180
 
-// An Indexer keeps the index files of a member's log. Only Answer is safe for concurrent use.
+// An Indexer keeps the index files of a member's log. Only Answer and GetDirectory are safe for concurrent use.
 type Indexer struct {
 	store     *logstore.Store
 	directory *Directory
@@ -37,6 +37,9 @@ type Indexer struct {
 func NewIndexer(store *logstore.Store, directory *Directory, throttle logstore.Throttle) *Indexer {
 	return &Indexer{store: store, directory: directory, throttle: throttle, unbuildable: make(map[uint64]bool)}
 }
+
+// GetDirectory returns the directory of the index files.
+func (x *Indexer) GetDirectory() *Directory { return x.directory }
 
 // GetEndHeight returns the height of the first block that no root of certified covers.
 func GetEndHeight(certified []state.SearchRoot) uint64 {
@@ -167,7 +170,8 @@ func (x *Indexer) removeUnused(sealed []logstore.SealedSegment, endHeight uint64
 	}
 	start := x.store.GetStart()
 	for height := range x.stored {
-		if height < start.BlockCount {
+		// A peer needs the summary of a segment that a hold has kept before the start.
+		if _, isKept := x.findSegment(height); height < start.BlockCount && !isKept {
 			unused = append(unused, height)
 		}
 	}

@@ -21,12 +21,14 @@
 //	6, list      the names of the kept snapshots from the digest index first on, separated by newlines
 //	7, kept      the same as 5, for the kept snapshot with the digest index first
 //	8, edge      the hashes of a logstore.Edge at the log size first
+//	9, start     the index from which the peer has the whole log (8 bytes)
+//	10, summary  the summary of the search index of the last intact segment within the heights first to last
 //
 // Invariants:
 //
 //  1. A block from a peer is stored only if it is, or parent hashes link it to, a
-//     header that the latest membership committed or the seal of a known membership
-//     change. The same holds for a tip, a seal and a snapshot's digest.
+//     header that the latest membership committed, the seal of a known membership change
+//     or a header under a search root of the state. The same holds for a tip, a seal and a snapshot's digest.
 //  2. Frames are verified while their source is still known, so a failure is
 //     attributed to the peer that caused it.
 package statesync

@@ -12,10 +12,13 @@ import (
 )
 
 // restoreBelowLostSegment restores an older segment of a gap whose last segment the peers have lost, and reports
-// whether it did. No hash links that segment to the stored log, so the latest membership must certify or confirm it,
-// or a membership change must descend from it.
+// whether it did. No hash links that segment to the stored log, so its search root or the latest membership must certify it,
+// the members must confirm it, or a membership change must descend from it.
 func (c *Client) restoreBelowLostSegment(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
 	return peers.tryPeers(ctx, func(source *peer) error {
+		if c.restoreCertifiedSegment(ctx, source, gap, 0) == nil {
+			return nil
+		}
 		successor, err := c.fetchLastSegmentStart(ctx, peers, source, gap)
 		if err != nil {
 			return err

@@ -1,10 +1,12 @@
 package statesync
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"net"
 	"path"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -46,6 +48,7 @@ func backfillPastLostSegment(t *testing.T, h *ledgertest.History, lostPart strin
 		require.NoError(t, localDisk.Remove(path.Join(path.Dir(lostPath), segment.FileName())))
 	}
 	local, network := h.OpenLedger(localDisk, ledgertest.TestSnapshotLag), newNetwork(t, h.OpenLedger(peerDisk, ledgertest.TestSnapshotLag))
+	network.server.SearchIndexes = getSearchIndexes(peerDisk)
 	for _, id := range emptyPeerIDs {
 		network.behaviors[id] = func(stream net.Conn, _ request, _ [][]byte) { _ = writeChunk(stream, chunkUnavailable, nil) }
 	}
@@ -78,7 +81,7 @@ func TestBackfillContinuesBelowALostSegmentOfARetiredMembership(t *testing.T) {
 	}
 }
 
-// Only f peers serve the older segments, so they may have forged them.
+// Only f peers serve the older segments, which have no search root, so they may have forged them.
 func TestBackfillTrustsNoRetiredKeysBelowALostSegment(t *testing.T) {
 	t.Parallel()
 	local, _ := backfillPastLostSegment(t, ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10), lostSecondFrame, 1, 3)
@@ -155,5 +158,20 @@ func TestSegmentThatCannotBeOpenedIsAGap(t *testing.T) {
 		if err := store.Scrub(t.Context(), 0, nil); !errors.Is(err, cause) || store.CountDamagedSegments() != expectedCount {
 			t.Errorf("Scrub() = %v with %d damaged segments, expected %q and %d", err, store.CountDamagedSegments(), cause, expectedCount)
 		}
+	}
+}
+
+// One peer has the segments between a membership change and the loss, and their keys are retired.
+func TestBackfillAcceptsOneSourceForSegmentsWithASearchRoot(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(90).RotateKeys(4).Grow(400).CertifySearchIndex().RotateKeys(4).Grow(10)
+	for _, lostPart := range []string{lostFile, lostFirstFrame, lostSecondFrame} {
+		local, lostIndex := backfillPastLostSegment(t, h, lostPart, 1, 3)
+		lost := h.Source.Store.ListSealed()[lostIndex]
+		if gaps := local.Store.Gaps(); len(gaps) != 1 || gaps[0].FirstHeight != lost.Start.BlockCount {
+			t.Fatalf("with a lost %s the gaps are %v, expected one from height %d", lostPart, gaps, lost.Start.BlockCount)
+		}
+		entries := require.Value(local.Store.ReadEntries(0, lost.Start.LogSize))
+		require.Equal(t, "whether the entries are the council's", slices.EqualFunc(entries, h.Chain.Entries[:lost.Start.LogSize], bytes.Equal), true)
 	}
 }

@@ -44,6 +44,8 @@ const (
 	requestEdge
 	// requestMinIndex returns the index of the entry from which the peer has the whole log. A peer with a gap has none.
 	requestMinIndex
+	// requestSummary returns the summary of the search index of the peer's last intact segment within heights first to last.
+	requestSummary
 	requestKindLimit
 )
 

@@ -26,6 +26,10 @@ func (c *Client) FetchSnapshots(ctx context.Context) (fetchedCount int, err erro
 		return 0, nil
 	}
 	defer source.closeStream()
+	return c.fetchSnapshotsFrom(ctx, source)
+}
+
+func (c *Client) fetchSnapshotsFrom(ctx context.Context, source *peer) (fetchedCount int, err error) {
 	needed, err := c.listNeededSnapshots(ctx, source)
 	if err != nil {
 		return 0, err
@@ -51,11 +55,14 @@ func (c *Client) selectRandomPeer() *peer {
 	return peers[rand.IntN(len(peers))]
 }
 
-// listBackgroundPeers returns the other members. Their timeouts are long, since nothing waits for them.
+// backgroundBackoffExponent gives long timeouts to the requests for which no vote waits.
+const backgroundBackoffExponent = maxBackoffExponent / 2
+
+// listBackgroundPeers returns the other members.
 func (c *Client) listBackgroundPeers(membership *certificate.Membership) (peers []*peer) {
 	for _, member := range membership.Members() {
 		if member.ID != c.config.Self {
-			peers = append(peers, &peer{id: member.ID, config: &c.config, backoffExponent: maxBackoffExponent / 2})
+			peers = append(peers, &peer{id: member.ID, config: &c.config, backoffExponent: backgroundBackoffExponent})
 		}
 	}
 	return peers
@@ -94,18 +101,24 @@ func (c *Client) DeleteExpired(ctx context.Context) error {
 	if err := c.adoptPeersMinIndex(ctx); err != nil {
 		return err
 	}
-	return c.ledger.DeleteExpired(ctx, func(logSize uint64) (hashes []segment.Hash, _ error) {
+	return c.ledger.DeleteExpired(ctx, func(logSize uint64) ([]segment.Hash, error) {
 		source := c.selectRandomPeer()
 		if source == nil {
 			return nil, errNoSource
 		}
 		defer source.closeStream()
-		data, err := source.fetchValue(ctx, request{kind: requestEdge, first: logSize})
+		return source.newEdgeSource(ctx)(logSize)
+	})
+}
+
+func (p *peer) newEdgeSource(ctx context.Context) logstore.EdgeSource {
+	return func(logSize uint64) (hashes []segment.Hash, _ error) {
+		data, err := p.fetchValue(ctx, request{kind: requestEdge, first: logSize})
 		for ; len(data) >= len(segment.Hash{}); data = data[len(segment.Hash{}):] {
 			hashes = append(hashes, segment.Hash(data))
 		}
 		return hashes, err
-	})
+	}
 }
 
 // listChunkLength names fit in maxValueSize.

@@ -206,21 +206,3 @@ func TestDamageThatThePeersHaveDeletedIsNoGapUnderAHold(t *testing.T) {
 	}
 	require.Equal(t, "the start and the deleted segments", local.Store.GetStart().LogSize+uint64(len(sealed)-len(local.Store.ListSealed())), 0)
 }
-
-// One member was down while the others deleted, and then a hold was placed. If it leaves, no member has those entries.
-func TestMemberFetchesHeldEntriesThatOnlyOnePeerHas(t *testing.T) {
-	t.Parallel()
-	h, ctx := ledgertest.NewHistory(t, 4), newTestContext(t)
-	h.GrowUntilExpiry()
-	keeper := h.OpenLedger(h.SourceDisk.Clone(1), ledgertest.NoSnapshotLag)
-	h.DeleteExpired(h.Source)
-	h.Govern(certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"}).GrowKept(20)
-	require.NoError(t, newNetwork(t, h.Source).newClient(keeper).CatchUp(ctx))
-	h.CheckEntries(keeper)
-	n, keeperServer := newNetwork(t, h.Source), NewServer(keeper, 1<<40)
-	n.behaviors[3] = func(stream net.Conn, r request, _ [][]byte) { writeResponse(stream, listChunks(keeperServer, r)) }
-	local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
-	joinAfterDeletion(t, n.newClient(local))
-	_, err := local.Store.Prove(5)
-	require.ExpectFailure(t, "the retention has ended", err)
-}

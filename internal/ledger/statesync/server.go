@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 type Server struct {
 	// IsCurrent, if set before the first stream, is what FetchSuccessor tells a peer.
 	IsCurrent func() bool
+	// SearchIndexes, if set before the first stream, lets a peer authenticate a segment without its successor.
+	SearchIndexes *searchindex.Directory
 
 	ledger  *ledger.Ledger
 	limiter *rate.Limiter
@@ -103,6 +106,8 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 		return s.writeEdge(ctx, r.first, output)
 	case requestMinIndex:
 		return s.writeMinIndex(output)
+	case requestSummary:
+		return s.writeSummary(r.first, r.last, output)
 	default:
 		snapshot, digestIndex, err := s.ledger.OpenSnapshot(ctx)
 		if err != nil {

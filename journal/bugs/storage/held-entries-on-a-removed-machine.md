@@ -1,14 +1,21 @@
-# Held entries that only a removed machine has are copied to no member
+# Held entries that only one member or the archive had were copied to no member
 
-**Found by** a model that tested the deletion under a hold. **Still open.**
+**Found by** a model that tested the deletion under a hold.
 
-**Symptom.** One member was down while the others deleted, and kept 1,028,428 entries under a later hold. After its replacement `doctor` said that its disk was no longer needed.
+**Symptom.** One member was down while the others deleted, and kept 1,028,428 entries under a later hold. They would have left with its disk. Objects that a hold had kept in the archive did not return either.
 
-**Cause.** A member verifies its log from its own start, which never moves back, and a new member takes the start of the majority.
+**Cause.** A member's start never moved back, and a new member took the start of the majority.
 
-**Partial fix.** While a hold, a notice or a longer retention covers expired entries, `doctor` warns in place of releasing the disks.
+**Fix.** The missing and damaged ranges before the minimum index that the deletion limit covers are *held gaps*. A member asks the archive, every member and every retiring machine for them, also before it states
+the verification of a membership. A parent hash or a [search root](lost-segment-blocks-backfill.md) authenticates each segment, and the start then moves back over it.
 
-**What remains.** The members would have to move their starts back and fetch what any peer offers, as far as it verifies. That must not count as a gap, since a faulty peer could
-claim entries that nobody has. It was not tried.
+| Option | Verdict |
+|---|---|
+| Take the lowest start that any peer claims, and backfill as usual | One faulty peer would give every member a gap for good, which blocks the verification of a membership. |
+| **Ranges that are no gap, and that each source is asked for once a pass** | Chosen. A false offer costs one timeout, and the minimum index falls only after the segments are stored. |
+| Move the start without the Merkle nodes of its tiles | A later deletion needs those of the upper levels, and would never find them. Such a segment stays before the start. |
 
-**Tests.** `TestNoDiskIsReleasedWhileExpiredEntriesAreKept`, and the expected failure `TestMemberFetchesHeldEntriesThatOnlyOnePeerHas`.
+**What remains.** A retiring machine that is down during the verification is not asked again, since waiting for it would let a dead machine block every later change. `doctor` still warns of that.
+
+**Tests.** `TestMemberFetchesHeldEntriesThatOnlyOnePeerHas` and the others in `internal/ledger/statesync/held_test.go`. With running members: `TestHeldSegmentsOfOneMemberReturnToAll`,
+`TestHeldObjectsOfTheArchiveReturnToTheMembers` and `TestVerificationOfAMembershipFetchesTheHeldSegmentsFirst`.

@@ -11,11 +11,13 @@ A QC of a retired membership proves nothing, since its keys may have leaked. The
 
 With fewer, the member follows the parent hashes down from the last membership change before the loss, which the council pins, and restores every segment before that change's own.
 
-**Remainder.** The segments from that change up to the loss are not fetched if at most f members serve them, and no rule could accept them. Only a descendant authenticates
-a header, and every trusted descendant lies beyond the lost block. So f faulty members with the retired keys can serve another chain from that change on, with valid QCs,
-and the member receives answers of the same form as from f honest ones. A Merkle proof across the loss would fix the entries, but not their blocks' times, proposers and boundaries,
-and a forged header would stay in the log for good.
-If a segment or its first frame is missing, the one before it is not fetched, because nothing proves where it ends. In each case the peers keep and serve their copies.
+**A wrong proof.** An earlier version of this entry argued that no rule could accept the segments from that change up to the loss, because only a descendant authenticates a header, and every trusted descendant lies
+beyond the lost block. But the state has the root of each segment's search index, and that root covers the segment's last header. So a member now first asks a peer for the summary of the index of its last intact segment
+in the gap, 4.5 KB, and compares its hash with the state. That needs one source, no QC and no later frame, so it also restores the segment just before a missing one.
 
-**Tests.** `TestBackfillContinuesBelowALostSegment`, `TestBackfillContinuesBelowALostSegmentOfARetiredMembership`,
+**Remainder.** For a segment without a root, as in a council before rules version 5, the argument holds. There f faulty members with the retired keys can serve another chain with valid QCs,
+in answers of the same form as from f honest ones. A Merkle proof across the loss would fix the entries, but not their blocks' times, proposers and boundaries,
+and a forged header would stay in the log for good. The peers keep and serve their copies, and the gap keeps the retiring machines from being released.
+
+**Tests.** `TestBackfillAcceptsOneSourceForSegmentsWithASearchRoot`, `TestBackfillContinuesBelowALostSegment`, `TestBackfillContinuesBelowALostSegmentOfARetiredMembership`,
 `TestBackfillContinuesBelowAMembershipChangeBeforeALostSegment` and `TestBackfillTrustsNoRetiredKeysBelowALostSegment`.

@@ -1,0 +1,75 @@
+package logstore
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
+)
+
+// A legal hold, a notice or a raised retention also covers entries that this store has deleted, and that another one or
+// an archive may still have. Such a range is not among Gaps, since it may exist nowhere and must not block a verification.
+
+// ListHeldGaps returns, newest first, the missing and damaged parts before the minimum index that end after deletionLimit.
+// Restore and RestoreUpTo accept them.
+func (s *Store) ListHeldGaps(deletionLimit certificate.Timestamp) []Gap {
+	current := s.view.Load()
+	gaps := s.listGaps(current, func(end segment.Position) bool { return current.start.isExpired(end) && end.Time > deletionLimit })
+	for i := range gaps {
+		gaps[i].IsHeld = true
+	}
+	return gaps
+}
+
+// LowerStart moves the start and the minimum index back over the stored segments that directly precede the start and end
+// after deletionLimit. It stops at a segment whose Edge neither this store nor source has. That one stays before the start.
+func (s *Store) LowerStart(ctx context.Context, deletionLimit certificate.Timestamp, source EdgeSource) error {
+	s.deletionMutex.Lock()
+	defer s.deletionMutex.Unlock()
+	for {
+		start := s.GetStart()
+		if start.BlockCount == 0 || start.Time <= deletionLimit {
+			return nil
+		}
+		previous, found := s.view.Load().findSealed(segment.NewHeightTarget(start.BlockCount - 1))
+		// A lower minimum index would turn such a gap into one that the store must repair.
+		isInRange := func(gap Gap) bool { return gap.LastHeight >= previous.Start.BlockCount }
+		if !found || slices.ContainsFunc(s.ListHeldGaps(0), isInRange) {
+			return nil
+		}
+		edge, err := s.findEdge(ctx, previous.Start, source)
+		if err != nil {
+			s.logger.Debug("no source has the Merkle nodes before a held segment", "first_index", previous.Start.LogSize, "error", err)
+			return nil
+		}
+		if err := s.storeLogStart(logStart{previous.Start.LogSize, edge}); err != nil {
+			return err
+		}
+	}
+}
+
+// findEdge asks source only if the store cannot compute the Edge at start itself.
+func (s *Store) findEdge(ctx context.Context, start segment.Position, source EdgeSource) (Edge, error) {
+	if start.BlockCount == 0 {
+		return Edge{}, nil
+	}
+	edge, err := s.fetchEdge(ctx, start, s.NewReader(ctx, nil).ReadEdgeHashes)
+	if err == nil || source == nil {
+		return edge, err
+	}
+	return s.fetchEdge(ctx, start, source)
+}
+
+// ListIntactBefore returns, newest first, those of the last maxCount sealed segments before endHeight that are local and have no known damage.
+func (s *Store) ListIntactBefore(endHeight uint64, maxCount int) (intact []segment.SegmentRange) {
+	sealed := s.ListSealed()
+	count := sort.Search(len(sealed), func(i int) bool { return sealed[i].End.BlockCount > endHeight })
+	for _, candidate := range slices.Backward(sealed[max(count-maxCount, 0):count]) {
+		if !candidate.IsEvicted && !s.isDamaged(candidate.SegmentRange) {
+			intact = append(intact, candidate.SegmentRange)
+		}
+	}
+	return intact
+}

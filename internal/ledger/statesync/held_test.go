@@ -1,0 +1,224 @@
+package statesync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"path"
+	"slices"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+const keeperID = 3
+
+var placeHold = certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"}
+
+func getSearchIndexes(fileSystem disk.FS) *searchindex.Directory {
+	return searchindex.NewDirectory(fileSystem, path.Join(ledgertest.DataDirectory, ledger.LogDirectory))
+}
+
+// heldFixture has a member, the keeper, that was down while the others deleted.
+type heldFixture struct {
+	*ledgertest.History
+	retainedIndex uint64
+	keeper        *ledger.Ledger
+	keeperDisk    *memdisk.Disk
+}
+
+// newHeldFixture commits changes after the deletion.
+func newHeldFixture(t *testing.T, h *ledgertest.History, changes ...certificate.Change) *heldFixture {
+	f := &heldFixture{History: h, retainedIndex: h.GrowUntilExpiry()}
+	f.keeperDisk = h.SourceDisk.Clone(1)
+	f.keeper = h.OpenLedger(f.keeperDisk, ledgertest.NoSnapshotLag)
+	h.DeleteExpired(h.Source)
+	if len(changes) > 0 {
+		h.Govern(changes...)
+	}
+	require.NoError(t, newNetwork(t, h.GrowKept(20).Source).newClient(f.keeper).CatchUp(newTestContext(t)))
+	return f
+}
+
+// newClient connects local to the keeper and to members that have deleted. alter may change the keeper's answers.
+func (f *heldFixture) newClient(t *testing.T, local *ledger.Ledger, alter func(r request, honest [][]byte) [][]byte) *Client {
+	n, keeperServer := newNetwork(t, f.Source), NewServer(f.keeper, 1<<40)
+	keeperServer.SearchIndexes = getSearchIndexes(f.keeperDisk)
+	n.behaviors[keeperID] = func(stream net.Conn, r request, _ [][]byte) {
+		chunks := listChunks(keeperServer, r)
+		if alter != nil {
+			chunks = alter(r, chunks)
+		}
+		if len(chunks) == 0 {
+			_ = writeChunk(stream, chunkUnavailable, nil)
+			return
+		}
+		writeResponse(stream, chunks)
+	}
+	return n.newClient(local)
+}
+
+func (f *heldFixture) cloneSource() (*ledger.Ledger, *memdisk.Disk) {
+	fileSystem := f.SourceDisk.Clone(2)
+	return f.OpenLedger(fileSystem, ledgertest.NoSnapshotLag), fileSystem
+}
+
+func TestMemberFetchesHeldEntriesThatOnlyOnePeerHas(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]certificate.Change{"a hold": placeHold, "a raised retention": {Kind: certificate.ChangeSetRetention, Value: 2557}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, ctx := newHeldFixture(t, ledgertest.NewHistory(t, 4), change), newTestContext(t)
+			existing, existingDisk := f.cloneSource()
+			joined := f.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+			joinAfterDeletion(t, f.newClient(t, joined, nil))
+			for _, local := range []*ledger.Ledger{existing, joined} {
+				client := f.newClient(t, local, nil)
+				require.NoError(t, errors.Join(client.FetchHeld(ctx), client.DeleteExpired(ctx)))
+				f.CheckEntries(local)
+				require.NoError(t, require.Value(local.Store.Prove(5)).VerifyInclusion())
+				require.Equal(t, "the start and the minimum index", local.Store.GetStart().LogSize+local.Store.GetMinIndex(), 0)
+				require.Equal(t, "the first snapshot", local.Store.ListSnapshots()[0], f.keeper.Store.ListSnapshots()[0])
+			}
+			require.Equal(t, "the start after a restart", f.OpenLedger(existingDisk.Clone(3), ledgertest.NoSnapshotLag).Store.GetStart().LogSize, 0)
+		})
+	}
+}
+
+func TestHeldEntriesAreDeletedAgainAfterTheRelease(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 4), placeHold)
+	require.NoError(t, f.newClient(t, f.Source, nil).FetchHeld(newTestContext(t)))
+	f.CheckEntries(f.Source)
+	f.Govern(certificate.Change{Kind: certificate.ChangeReleaseHold, LegalHold: "case"}).RunFor(state.DeletionNotice + 8*ledgertest.Day).DeleteExpired(f.Source)
+	require.NoError(t, f.newClient(t, f.Source, nil).FetchHeld(newTestContext(t)))
+	if start := f.Source.Store.GetStart().LogSize; start < f.retainedIndex/2 || f.Source.Store.HasSegmentBefore(start) {
+		t.Fatalf("the log starts at index %d, expected no segment before about %d", start, f.retainedIndex)
+	}
+}
+
+func TestDeletedEntriesStayDeletedWithoutAHold(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 4))
+	client := f.newClient(t, f.Source, func(r request, honest [][]byte) [][]byte {
+		t.Errorf("the keeper has received the request %v, expected none", r)
+		return honest
+	})
+	require.NoError(t, client.FetchHeld(newTestContext(t)))
+	f.CheckRetained(f.Source, f.retainedIndex)
+}
+
+func TestFalseOfferOfHeldEntriesChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 4).Grow(200).CertifySearchIndex(), placeHold)
+	other := NewServer(ledgertest.NewHistory(t, 4).Grow(1200).Source, 1<<40)
+	for name, alter := range map[string]func(r request, honest [][]byte) [][]byte{
+		"no frames": func(r request, honest [][]byte) [][]byte {
+			if r.kind == requestFrames {
+				return nil
+			}
+			return honest
+		},
+		"another log": func(r request, honest [][]byte) [][]byte {
+			if r.kind == requestFrames {
+				return listChunks(other, r)
+			}
+			return honest
+		},
+		"a changed summary": func(r request, honest [][]byte) [][]byte {
+			if r.kind == requestSummary {
+				honest[0][len(honest[0])-1]++
+			}
+			if r.kind == requestSegment && r.first+1 == f.Source.Store.GetStart().BlockCount {
+				return nil
+			}
+			return honest
+		},
+	} {
+		t.Log(name)
+		local, _ := f.cloneSource()
+		require.NoError(t, f.newClient(t, local, alter).FetchHeld(newTestContext(t)))
+		f.CheckRetained(local, f.retainedIndex)
+		require.Equal(t, "the start", local.Store.GetStart(), f.Source.Store.GetStart())
+	}
+}
+
+func TestHeldSegmentsWithoutTheirEdgeAreKeptBeforeTheStart(t *testing.T) {
+	t.Parallel()
+	f, ctx := newHeldFixture(t, ledgertest.NewHistory(t, 4), placeHold), newTestContext(t)
+	keeperStore := f.keeper.Store
+	first := keeperStore.ListSealed()[3]
+	keeperStore.SetDeletionLimit(func() certificate.Timestamp { return first.Start.Time })
+	require.NoError(t, errors.Join(keeperStore.SetMinIndex(first.Start.LogSize), keeperStore.DeleteExpired(ctx, keeperStore.NewReader(ctx, nil).ReadEdgeHashes)))
+	require.NoError(t, f.newClient(t, f.Source, func(r request, honest [][]byte) [][]byte {
+		if r.kind == requestEdge {
+			return [][]byte{make([]byte, len(honest[0]))}
+		}
+		return honest
+	}).FetchHeld(ctx))
+	f.DeleteExpired(f.Source)
+	require.Equal(t, "the first segment", f.Source.Store.ListSealed()[0], first)
+	require.Equal(t, "whether the start follows it", f.Source.Store.GetStart().LogSize > first.Start.LogSize, true)
+
+	require.NoError(t, f.newClient(t, f.Source, nil).FetchHeld(ctx))
+	require.Equal(t, "the start with the right edge", f.Source.Store.GetStart(), first.Start)
+	f.CheckRetained(f.Source, f.retainedIndex)
+}
+
+// The keeper lacks the segment before the others' start, so no hash links its older ones to their log.
+func TestMemberFetchesHeldSegmentsBeforeAHole(t *testing.T) {
+	t.Parallel()
+	f, ctx := newHeldFixture(t, ledgertest.NewHistory(t, 4).Grow(200).CertifySearchIndex(), placeHold), newTestContext(t)
+	start, sealed := f.Source.Store.GetStart(), f.keeper.Store.ListSealed()
+	holeIndex := slices.IndexFunc(sealed, func(candidate logstore.SealedSegment) bool { return candidate.End == start })
+	require.NoError(t, f.keeper.Close())
+	require.NoError(t, f.keeperDisk.Remove(ledgertest.GetSegmentPath(t, f.keeperDisk, len(sealed)-1-holeIndex)))
+	f.keeper = f.OpenLedger(f.keeperDisk, ledgertest.NoSnapshotLag)
+	client := f.newClient(t, f.Source, nil)
+	require.NoError(t, errors.Join(client.FetchHeld(ctx), client.DeleteExpired(ctx)))
+	roots := f.Source.Machine.Directory().ListSearchRoots()
+	endIndex := roots[len(roots)-1].EndIndex
+	require.Equal(t, "whether the entries are the council's", slices.EqualFunc(require.Value(f.Source.Store.ReadEntries(0, endIndex)), f.Chain.Entries[:endIndex], bytes.Equal), true)
+	require.Equal(t, "the start", f.Source.Store.GetStart(), start)
+	require.Equal(t, "the number of gaps", len(f.Source.Store.Gaps()), 0)
+}
+
+func TestMemberFetchesHeldEntriesFromARetiringMachine(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 7), placeHold)
+	f.RotateKeys(4).GrowKept(20)
+	client, keeperNetwork := newNetwork(t, f.Source).newClient(f.Source), newNetwork(t, f.keeper)
+	client.config.OpenRemovedMemberStream = func(ctx context.Context, to certificate.Member) (net.Conn, error) {
+		if to.ID != 6 {
+			return nil, net.ErrClosed
+		}
+		return keeperNetwork.openStream(ctx, to.ID)
+	}
+	require.NoError(t, client.FetchHeld(newTestContext(t)))
+	f.CheckEntries(f.Source)
+}
+
+func TestCrashAtEveryStepOfAFetchOfHeldEntriesLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 4), placeHold)
+	for operationCount := range 40 { // over two segments
+		local, fileSystem := f.cloneSource()
+		fileSystem.FailAfter(operationCount)
+		_ = f.newClient(t, local, nil).FetchHeld(newTestContext(t))
+		fileSystem.Crash(memdisk.LoseUnsynced)
+		local = f.OpenLedger(fileSystem, ledgertest.NoSnapshotLag)
+		require.Equal(t, "the number of gaps", len(local.Store.Gaps()), 0)
+		require.NoError(t, f.newClient(t, local, nil).FetchHeld(newTestContext(t)))
+		f.CheckEntries(local)
+		require.Equal(t, "the start", local.Store.GetStart().LogSize, 0)
+	}
+}

@@ -1,0 +1,46 @@
+package member
+
+import (
+	"context"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+)
+
+// heldFetchPassCount passes of a storage task separate two searches for held segments under one deletion limit.
+const heldFetchPassCount = 30
+
+// heldFetcher brings back the deleted segments that a legal hold, a notice or a raised retention covers.
+type heldFetcher struct {
+	member *member
+	// remainingPassCount passes are skipped unless the deletion limit falls below previousLimit.
+	remainingPassCount int
+	previousLimit      certificate.Timestamp
+}
+
+func (f *heldFetcher) runPass() error {
+	m := f.member
+	if !m.ledger.HasState() || !m.isCurrent() {
+		return nil
+	}
+	limit := m.ledger.GetDeletionLimit()
+	f.remainingPassCount--
+	if limit < f.previousLimit {
+		f.remainingPassCount = 0
+	}
+	f.previousLimit = limit
+	if f.remainingPassCount > 0 {
+		return nil
+	}
+	err := m.fetchHeldSegments(m.ctx)
+	if logstore.IsMissing(err) {
+		return nil // the next pass continues
+	}
+	f.remainingPassCount = heldFetchPassCount
+	return err
+}
+
+func (m *member) fetchHeldSegments(ctx context.Context) error {
+	return m.newSyncClient(statesync.ComputeBackfillRate(0)).FetchHeld(ctx)
+}
