@@ -68,7 +68,7 @@ func (c *Client) listOpenRequests(ctx context.Context, signer Signer, isExpected
 	return slices.DeleteFunc(union, func(result *Result) bool { return isExcluded[result] }), nil
 }
 
-// ListEvidence returns, in log order, the entries that convict member keys. ListDeletedEvidence has those that a retention has deleted.
+// ListEvidence returns, in log order, the entries that convict member keys. ListStatedEvidence also has those that a retention has deleted.
 func (c *Client) ListEvidence(ctx context.Context, signer Signer) ([]*Result, error) {
 	hasEvidence := func(result *Result) bool { return result.Evidence() != nil }
 	lists, err := c.fetchLists(ctx, signer, hasEvidence, func(ctx context.Context, e *endpoint, start uint64) (page, error) {

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +12,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // runWithDeletedStart calls test once the entries of prepare have been deleted, and 40 approvals after them.
@@ -42,14 +43,30 @@ func TestEvidenceIsListedAfterTheDeletionOfItsEntry(t *testing.T) {
 		if err != nil || len(listed) != 1 || listed[0].Certificate.Index != recent.Certificate.Index {
 			t.Fatalf("ListEvidence = %v, %v; expected the entry %d", listed, err, recent.Certificate.Index)
 		}
-		deleted, err := f.client.ListDeletedEvidence(ctx, auditor)
-		if err != nil || len(deleted) != 1 || deleted[0].Index != old.Certificate.Index || deleted[0].Evidence.Member() != 3 {
-			t.Fatalf("ListDeletedEvidence = %v, %v; expected member 3 at index %d", deleted, err, old.Certificate.Index)
+		stated, err := f.client.ListStatedEvidence(ctx, auditor)
+		if err != nil || len(stated) != 2 || stated[0].Index != old.Certificate.Index || stated[0].Evidence.Member() != 3 || !stated[0].IsDeleted || stated[1].IsDeleted {
+			t.Fatalf("ListStatedEvidence = %v, %v; expected member 3 at the deleted index %d, and then retained evidence", stated, err, old.Certificate.Index)
 		}
-		// A member confirms the evidence that it retains, or f + 1 statements could be missing while members differ in their starts.
-		stated := require.Value(f.connectReader("auditor-0").ListEvidence(ctx, &bulwarkv1.ListEvidenceRequest{IncludesDeleted: true})).GetDeletedEvidence()
-		if len(stated) != 2 || stated[0].GetIsRetained() || !stated[1].GetIsRetained() {
-			t.Fatalf("the member states %v, expected deleted and then retained evidence", stated)
+	})
+}
+
+// The entry is before the start during the first call of `evidence list`, and a hold has moved the start back by its second.
+func TestEvidenceIsListedWhileTheStartMovesBack(t *testing.T) {
+	apitest.RunWithLayout(t, 4, segment.Layout{FrameBits: 2, SegmentBits: 4}, func(t *testing.T, council *apitest.Council) {
+		f, ctx, auditor := newFixture(t, council), apitest.NewContext(t), apitest.NewSigner("auditor-0")
+		index := require.Value(f.client.SubmitEvidence(ctx, auditor, f.Equivocate(3))).Certificate.Index
+		for range 80 {
+			apitest.Submit(t, f.client, "eng-0002", apitest.NewOpening(20), certificate.OutcomeApproved)
+		}
+		store := f.Store()
+		require.Value(store.Sync())
+		store.SetDeletionBarrier(func(context.Context) error { return errors.New("a hold has arrived") })
+		require.NoError(t, errors.Join(store.SetMinIndex(f.LogSize()-40), store.DeleteExpired(ctx, store.NewReader(ctx, nil).ReadEdgeHashes)))
+		require.Equal(t, "the number of proved entries", len(require.Value(f.client.ListEvidence(ctx, auditor))), 0)
+		require.NoError(t, store.LowerStart(ctx, 0, nil))
+		require.Equal(t, "the start", store.GetStart().LogSize, 0)
+		if stated, err := f.client.ListStatedEvidence(ctx, auditor); err != nil || len(stated) != 1 || stated[0].Index != index {
+			t.Fatalf("ListStatedEvidence = %v, %v; expected the entry %d", stated, err, index)
 		}
 	})
 }

@@ -123,13 +123,13 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 	if err != nil {
 		return nil, s.explainError(err)
 	}
-	deleted, err := s.client.ListDeletedEvidence(ctx, s.signer)
+	stated, err := s.client.ListStatedEvidence(ctx, s.signer)
 	if err != nil {
 		return nil, s.explainError(err)
 	}
 	byIndex, isDeleted := make(map[uint64]*certificate.Evidence), make(map[uint64]bool)
-	for _, found := range deleted {
-		byIndex[found.Index], isDeleted[found.Index] = found.Evidence, true
+	for _, found := range stated {
+		byIndex[found.Index], isDeleted[found.Index] = found.Evidence, found.IsDeleted
 	}
 	for _, result := range results {
 		byIndex[result.Certificate.Index], isDeleted[result.Certificate.Index] = result.Evidence(), false

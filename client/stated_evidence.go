@@ -11,16 +11,17 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// DeletedEvidence is evidence whose entry has been deleted after the council's retention.
-type DeletedEvidence struct {
+// StatedEvidence is evidence from the members' state, which keeps it after the deletion of its entry.
+type StatedEvidence struct {
 	// Index is that of the entry. It has no certificate, but more than f members have stated it.
 	Index    uint64
 	Evidence *certificate.Evidence
+	// IsDeleted means that a member says that it has deleted the entry after the council's retention.
+	IsDeleted bool
 }
 
-// ListDeletedEvidence returns, in log order, the verified evidence whose entry any member says that it has deleted.
-// Together with an earlier ListEvidence it covers every conviction. Both may have the same one, since members can differ in that.
-func (c *Client) ListDeletedEvidence(ctx context.Context, signer Signer) ([]DeletedEvidence, error) {
+// ListStatedEvidence returns, in log order, the verified evidence of every conviction, wherever each member's log starts.
+func (c *Client) ListStatedEvidence(ctx context.Context, signer Signer) ([]StatedEvidence, error) {
 	type statement struct {
 		index   uint64
 		encoded string
@@ -47,9 +48,9 @@ func (c *Client) ListDeletedEvidence(ctx context.Context, signer Signer) ([]Dele
 			isDeletedAnywhere[stated] = isDeletedAnywhere[stated] || isDeleted
 		}
 	}
-	var list []DeletedEvidence
+	var list []StatedEvidence
 	for stated, memberCount := range memberCounts {
-		if memberCount <= c.Council().Membership().FaultLimit() || !isDeletedAnywhere[stated] {
+		if memberCount <= c.Council().Membership().FaultLimit() {
 			continue
 		}
 		evidence, err := certificate.ParseEvidence([]byte(stated.encoded))
@@ -57,10 +58,10 @@ func (c *Client) ListDeletedEvidence(ctx context.Context, signer Signer) ([]Dele
 			err = evidence.Verify(c.Council())
 		}
 		if err != nil {
-			return nil, fmt.Errorf("the evidence of the deleted entry %d: %w", stated.index, err)
+			return nil, fmt.Errorf("the evidence of entry %d: %w", stated.index, err)
 		}
-		list = append(list, DeletedEvidence{stated.index, evidence})
+		list = append(list, StatedEvidence{stated.index, evidence, isDeletedAnywhere[stated]})
 	}
-	slices.SortFunc(list, func(a, b DeletedEvidence) int { return cmp.Compare(a.Index, b.Index) })
+	slices.SortFunc(list, func(a, b StatedEvidence) int { return cmp.Compare(a.Index, b.Index) })
 	return list, nil
 }
