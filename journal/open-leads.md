@@ -5,8 +5,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could lose data or mislead
 
-- A mirror that starts after the genesis forgets a damaged base snapshot, so a full replay starts one snapshot later. `audit mirror --source` of an archive copy that only a `.certificate` proves probably fails.
-- A member's start of the log may pass held segments before a gap.
+- The members keep and copy held segments before a gap or without their hash tiles, but before their start, where audit commands skip them. This is confirmed.
 - `GetHistory` refuses a decision whose pending entry is deleted, with the rest of its call. A report's backlog is bounded in rows, not in bytes.
 - An import takes `expires_at:string`, or a date such as `Jan 2027`, as an attribute that ends no access. The diff of an administrator's suspension lacks the mark `SUSPENDS admin`.
 - New members have logged no time step, and so lower the council's until they do.

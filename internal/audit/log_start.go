@@ -172,14 +172,7 @@ func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, heigh
 		return start, err
 	}
 	start.position, start.firstTime = first.start, summary.Time
-	provesExpiry := func(snapshot *verifiedSnapshot) bool {
-		expiryTime, err := r.readExpiryTime(snapshot)
-		return err == nil && expiryTime >= start.firstTime
-	}
-	newest := r.config.Source.findCertifiedSnapshot(tip.LogSize, provesExpiry)
-	if newest == nil {
-		newest, err = r.findSnapshot(ctx, tip, snapshotQuery{index: tip.LogSize, minHeight: height}, provesExpiry)
-	}
+	newest, err := r.findExpirySnapshot(ctx, tip, height, start.firstTime)
 	if err != nil {
 		return start, err
 	}
@@ -193,6 +186,18 @@ func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, heigh
 			errNotExpired, start.LogSize, start.firstTime.Time().Format(time.RFC3339), start.expiryTime.Time().Format(time.RFC3339))
 	}
 	return start, err
+}
+
+// findExpirySnapshot returns a snapshot in which the entries up to minExpiryTime have expired, or else the newest. The log starts at minHeight.
+func (r *Reader) findExpirySnapshot(ctx context.Context, tip *certificate.Header, minHeight uint64, minExpiryTime certificate.Timestamp) (*verifiedSnapshot, error) {
+	provesExpiry := func(snapshot *verifiedSnapshot) bool {
+		expiryTime, err := r.readExpiryTime(snapshot)
+		return err == nil && expiryTime >= minExpiryTime
+	}
+	if certified := r.config.Source.findCertifiedSnapshot(tip.LogSize, provesExpiry); certified != nil {
+		return certified, nil
+	}
+	return r.findSnapshot(ctx, tip, snapshotQuery{index: tip.LogSize, minHeight: minHeight}, provesExpiry)
 }
 
 // startsSegment reports whether the first block of found, which has its frames, is the first of a segment.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,7 +31,9 @@ type Mirror struct {
 	manifest  *mirror.Manifest
 	// attemptedInterval is the last snapshot interval for which updateSnapshots has run.
 	attemptedInterval uint64
-	schedule          recheckSchedule
+	// schedule is that of repairFiles, and baseSchedule that of recoverBase.
+	schedule, baseSchedule recheckSchedule
+	baseWarning            sync.Once
 	// scrub is the plan of the last check of the files, until a pass has left no damage.
 	scrub            *scrubPlan
 	checksAllFiles   bool
@@ -98,7 +101,7 @@ func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorRe
 		result, err := m.runPassWithSalvage(ctx, onProgress)
 		if err == nil {
 			// Snapshots only save time, and a log that does not apply is worth keeping.
-			if err := m.updateSnapshots(ctx, result.EntryCount); err != nil && ctx.Err() == nil {
+			if err := errors.Join(m.baseSchedule.runIfDue(func() error { return m.recoverBase(ctx) }), m.updateSnapshots(ctx, result.EntryCount)); err != nil && ctx.Err() == nil {
 				m.reader.config.OnWarning(fmt.Errorf("the log is copied, but not all of its snapshots are computed: %w", err))
 			}
 			if err := m.updateSearchIndex(ctx); err != nil && ctx.Err() == nil {

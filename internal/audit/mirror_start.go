@@ -3,13 +3,20 @@ package audit
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/audit/mirror"
+	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -74,27 +81,77 @@ func (m *Mirror) storeStartFiles(ctx context.Context, tip, parent *certificate.H
 	if err != nil {
 		return err
 	}
-	newest, err := r.findSnapshot(ctx, tip, snapshotQuery{index: tip.LogSize, minHeight: start.Height}, func(snapshot *verifiedSnapshot) bool {
-		expiryTime, err := r.readExpiryTime(snapshot)
-		return err == nil && expiryTime >= start.expiryTime
-	})
+	newest, err := r.findExpirySnapshot(ctx, tip, start.Height, start.expiryTime)
 	if err != nil {
 		return err
 	}
-	if start.Height == 0 { // a source with more history has no base
-		start.position, start.expiryTime = getPositionAfter(parent), newest.Time
+	if start.Height == 0 { // a source with the whole log has no base
+		start.expiryTime = newest.Time
+	}
+	if start.Height <= parent.Height {
+		start.position = getPositionAfter(parent)
 	}
 	base, err := r.findBase(ctx, tip, start)
 	if err != nil {
 		return err
 	}
 	for _, snapshot := range []*verifiedSnapshot{base, newest} {
-		if err := m.writeSnapshot(snapshot.digestIndex, snapshot.data); err != nil {
+		if err := m.storeStartSnapshot(snapshot); err != nil {
 			return err
 		}
-		m.manifest.Snapshots[snapshot.digestIndex] = state.HashSnapshot(snapshot.data)
 	}
 	m.manifest.HasStartSnapshots = true
+	return nil
+}
+
+// storeStartSnapshot also stores the certificate of a snapshot that is beyond the source's log, under the name that readCertifiedSnapshot expects.
+func (m *Mirror) storeStartSnapshot(snapshot *verifiedSnapshot) error {
+	kept := logstore.KeptSnapshot{DigestIndex: snapshot.digestIndex, Digest: state.HashSnapshot(snapshot.data)}
+	err := m.writeSnapshot(kept.DigestIndex, snapshot.data)
+	if err == nil && snapshot.proof != nil {
+		err = disk.WriteFileAtomically(disk.OS{}, filepath.Join(m.directory, logstore.SnapshotsDirectory, kept.CertificateName()), snapshot.proof)
+	}
+	if err == nil {
+		m.manifest.Snapshots[kept.DigestIndex] = kept.Digest
+	}
+	return err
+}
+
+// recoverBase lists the files before the mirror's first snapshot again, if its log certifies them. A mirror that starts
+// after the genesis cannot compute those, and may have the last copy, which a read error has made it forget.
+func (m *Mirror) recoverBase(ctx context.Context) error {
+	if m.manifest.StartHeight == 0 || len(m.manifest.Snapshots) == 0 {
+		return nil
+	}
+	names, err := disk.OS{}.List(filepath.Join(m.directory, logstore.SnapshotsDirectory))
+	if err != nil {
+		return err
+	}
+	firstIndex := slices.Min(slices.Collect(maps.Keys(m.manifest.Snapshots)))
+	for _, name := range names {
+		index, err := strconv.ParseUint(strings.TrimSuffix(name, ".snapshot"), 10, 64)
+		if err != nil || index >= firstIndex {
+			continue
+		}
+		path := mirror.GetSnapshotPath(m.directory, index)
+		data, err := codec.ReadFile(path, codec.MaxStateSize)
+		if err == nil {
+			err = m.readOwnFiles(ctx, func(reader *Reader, tip *certificate.Header) error {
+				_, err := reader.verifySnapshot(ctx, tip, m.manifest.StartHeight, index, data)
+				return err
+			})
+		}
+		if err != nil {
+			m.baseWarning.Do(func() {
+				m.reader.config.OnWarning(fmt.Errorf("a full replay of the mirror starts later until %s is restored from a backup: %w", path, err))
+			})
+			continue
+		}
+		m.manifest.Snapshots[index] = state.HashSnapshot(data)
+		if err := m.saveManifest(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

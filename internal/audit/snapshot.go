@@ -70,6 +70,8 @@ type verifiedSnapshot struct {
 	state.SnapshotHeader
 	digestIndex uint64
 	data        []byte
+	// proof is the encoded certificate of the digest entry, or nil if the source's log has that entry.
+	proof []byte
 }
 
 // findSnapshotIn returns errNoSnapshot if source has none for query. It passes over the damaged files of a Source, with a warning.
@@ -118,7 +120,7 @@ func newVerifiedSnapshot(digestEntry []byte, digestIndex uint64, data []byte) (*
 		return nil, fmt.Errorf("the snapshot of index %d: %w", digestIndex, errWrongSnapshot)
 	}
 	header, err := state.ParseSnapshotHeader(data)
-	return &verifiedSnapshot{header, digestIndex, data}, err
+	return &verifiedSnapshot{SnapshotHeader: header, digestIndex: digestIndex, data: data}, err
 }
 
 // findSnapshot returns the snapshot of query from the first source that has one for which isGood is true,

@@ -46,5 +46,9 @@ func (v *sourceVersion) readCertifiedSnapshot(directory string, kept logstore.Ke
 	if err != nil {
 		return nil, err
 	}
-	return newVerifiedSnapshot(proof.Entry, proof.Index, data)
+	snapshot, err := newVerifiedSnapshot(proof.Entry, proof.Index, data)
+	if err == nil {
+		snapshot.proof = encoded
+	}
+	return snapshot, err
 }

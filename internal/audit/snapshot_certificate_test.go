@@ -43,6 +43,9 @@ func TestCopyOfTheArchiveProvesItsStartWithACertificate(t *testing.T) {
 	require.NoError(t, replay())
 	records := searchRecords(t, openHistorySource(t, h, directory, nil), logrecord.Filter{})
 	require.Equal(t, "the first index of a search", records[0].Index, store.GetStart().LogSize)
+	mirrorOfCopy := t.TempDir()
+	require.Value(updateMirror(t.Context(), openHistorySource(t, h, directory, nil), mirrorOfCopy, nil))
+	require.Equal(t, "the first index of a replay of its mirror", replayMirror(t, h, mirrorOfCopy), replayMirror(t, h, directory))
 
 	h.RotateKeys(testMemberCount)
 	_, err := (&sourceVersion{council: h.Chain.Council}).readCertifiedSnapshot(directory, newest)

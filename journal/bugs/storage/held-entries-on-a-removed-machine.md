@@ -17,5 +17,7 @@ the verification of a membership. A parent hash or a [search root](lost-segment-
 
 **What remains.** A retiring machine that is down during the verification is not asked again, since waiting for it would let a dead machine block every later change. `doctor` still warns of that.
 
+With four member processes and 4.6 million entries, three members fetched a deleted segment back from the fourth, one of them across a `kill -9`, and then served a proof and a full replay from the genesis without it.
+
 **Tests.** `TestMemberFetchesHeldEntriesThatOnlyOnePeerHas` and the others in `internal/ledger/statesync/held_test.go`. With running members: `TestHeldSegmentsOfOneMemberReturnToAll`,
 `TestHeldObjectsOfTheArchiveReturnToTheMembers` and `TestVerificationOfAMembershipFetchesTheHeldSegmentsFirst`.
