@@ -23,3 +23,16 @@ whose acknowledgment then also shut out the proper one. The row now holds the re
 many small rows for one large one would be work that no request is charged for.
 
 An acknowledgment by passkey is denied, so the portal shows only the command.
+
+## The limit of 1,024 uses
+
+A principal's 1,025th unacknowledged use displaces its oldest. That use stays in the log and in `audit report --unacknowledged`, but `pending --unacknowledged` omits it, and nobody can acknowledge it.
+`TestUseOfBreakGlassStaysListedBehindAnyNumberOfLaterOnes` is an expected failure. One responder can make 780 million uses in 30 days, so no table holds them all. These designs were examined, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Deny the use | A missing acknowledgment must block nothing, and an incident could lock its responders out. |
+| Displace the newest | The responder floods first, and then makes the use that it wants to hide. |
+| A second table with only the index, the digest and the roles | 65,536 rows last under 4 minutes at 300 uses a second, and the forbids on reviews cannot be evaluated without the request. |
+| Link each displaced use from the entry that displaces it, and list it again after an acknowledgment | The state stays bounded, but the hidden use returns only after the whole flood has been acknowledged. |
+| An acknowledgment that cites its use, as a redemption does | This would work for the acknowledgment. It needs a new form of request, and a table of acknowledged uses to deny a second one. The listing would still be the scan of the log that `audit report` makes. |

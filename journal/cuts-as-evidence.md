@@ -10,7 +10,7 @@ A Byzantine member can produce the same two signatures, and any mark of a restar
 
 ## Cuts
 
-A fix exists, and is not in the product. `experiments/cuts-as-evidence.patch` has it:
+`experiments/cuts-as-evidence.patch` convicts such a leader, but it can also convict an honest one, so it is not in the product:
 
 - The leader signs a cut as a prepare vote for a view with its highest bit set. Two cuts are then ordinary evidence, which every released verifier reads, so no rules version is needed. A new kind of statement would break those readers.
 - A cut needs no fsync, because a process leads only a view that no earlier process can have entered. The present rule lets it lead once its fence is committed, although the earlier process may have cut up to 8 heights more.
@@ -18,5 +18,18 @@ A fix exists, and is not in the product. `experiments/cuts-as-evidence.patch` ha
 
 On the code with the fixes of evidence under floods, `TestLeaderWithTwoCutsForOneHeightIsConvicted` finds the conviction, and the tests of `ordering` and `consensus`, and the simulator's tests of cuts, fences, restarts and rollbacks pass. The stored patch is for an earlier commit, where only the tests of `ordering` were run.
 
-It was held back because a mistake in the second point convicts an honest leader, which is worse than the bug, and no adversary search has run on it. The lab, the descriptions of evidence and the manual also need changes.
-Without it, that test is an expected failure.
+### The second point is false
+
+It was held back because a mistake there convicts an honest leader, which is worse than the bug. A later reading found one, and the transcript `restarted_leader_beside_a_liar` gives the same result with the patch's rule.
+
+The fence leaves the member's own position out, because a member that has lost a signature is one of the f faults. A member with an intact disk is not, and for its votes the WAL covers that case. No WAL has a cut. So:
+
+1. The leader starts a view with the view changes of itself, f faulty members and f honest ones, and cuts a height.
+2. It crashes, and restarts with its disk intact.
+3. The faulty members report an earlier view, and the other f honest ones are still in it. The view counts as unused, and the leader cuts that height again.
+
+One crash beside f liars thus gives two signatures that convict it. The tests of restarts and rollbacks passed because none has members that report a false *low* position.
+
+A safe rule must also refuse every view up to the position in the member's own WAL at its start, and the first view after a seal that its lock had reached. That holds only if the leader's own view change and
+commit vote count in a quorum no earlier than their fsync, and if the orderer never cuts a height twice within one process. Neither is an invariant that anything checks today. It is not built, and
+`TestLeaderWithTwoCutsForOneHeightIsConvicted` stays an expected failure.

@@ -4,14 +4,16 @@
 It [did so](bugs/consensus/flood-hides-equivocation.md) with decoys for a distant view, and with false votes for real heights.
 
 **Decision.** Votes for the current view and window of heights are a class that the protocol bounds: two slots a block for each signer. When a backlog is full, they are verified, kept, and broadcast after 2 s outside the limit.
-Receivers compare them and keep none, so the flood cannot use up the tokens on which the 60 s of ordinary gossip rest.
+Receivers compare them and pay no token for them, so the flood cannot use up the tokens on which the 60 s of ordinary gossip rest.
 
 | Option | Verdict |
 |---|---|
 | A second backlog for current votes, served first | False votes for every height fill it too: ten members at 100 blocks a second sign 2,000 a second. |
 | Gossip a random sample | A single pair is found with a probability of about 6%. It is kept only for votes that are read after their round, 16 a second. |
 | Send a bitmap or salted digests in place of the votes | A fifth of the bytes, but it needs a request and a reply, and the votes must still be verified first, or forgeries use up the replies. |
-| Receivers keep the overflow | It would cover a half that comes over 2 s later. One faulty gossiper could then fill 62 slots a block with forgeries, about 260 MB. |
+| Receivers keep all of the overflow | One faulty gossiper could fill 62 slots a block with forgeries, about 260 MB. |
+| Receivers verify it, and keep what is valid | A vote that a flooder shows to one member would cost all 31 a verification. |
+| Receivers keep what contradicts a built block, and verify one vote of each frame | Added later, so that the true vote may come up to 2 minutes after the false one, and not only 2 s. A forgery in the sample ends that for its sender for 2 minutes, so a forger gets about one frame kept. |
 | Penalize the source of an invalid decoy | It made the member deaf to the very votes that it should compare. |
 
 **Cost**, by arithmetic. Nothing without a full backlog. Ten members that vote falsely for every one of 100 blocks a second make each honest member verify 2,000 more signatures a second, send each peer 230 KB/s, and keep about 85 MB.
@@ -22,5 +24,9 @@ An ignored peer is now read at the ordinary limit, as a flooder without forgerie
 **Forgeries.** My first version dropped a conflicting statement unverified while its sender was over the limit on invalid signatures. A model that tested it hid every pair behind 20 of them.
 Such statements now wait in a queue of 1,024 for each sender. Pausing the sender's connection instead would lose nothing, but would again leave the member deaf to a flooder's votes.
 
-**What remains.** A signer with a full backlog can still hide a pair that it splits between members, if the pair is for no current round, or if its true vote comes over 2 s after the false one.
-It can also hide a pair behind 1,024 waiting invalid signatures, since only a verification tells the two apart. The first is the limit of any gossip, and the last that of any verifier. `TestPairIsFoundBehindAnyNumberOfDecoys` is an expected failure.
+**What remains.** A signer with a full backlog can still hide a pair that it splits between members, if the pair is for no current round. It can also hide a pair behind 1,024 waiting invalid signatures.
+`TestPairIsFoundBehindAnyNumberOfDecoys` is an expected failure for both.
+
+No detector can close these while it reads a peer faster than it verifies. The signer sends N pairs, one half to each of two members, and only one pair has valid signatures. Digests can show which slots differ, but all N do,
+and nothing but a verification tells the valid pair from the others. So any detector that verifies fewer than N misses it with some choice of that pair. The only way out is to stop reading the peer,
+which merely renames the lost statements as unreceived, and [loses its real votes too](bugs/consensus/flood-hides-equivocation.md). A hidden vote has had no effect: one that counts in a QC is verified, kept and compared in any case.

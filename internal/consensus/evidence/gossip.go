@@ -38,6 +38,8 @@ type gossipState struct {
 	lookup *certificate.SignedStatement
 	// lookupCount is the total length of the members' lookups.
 	lookupCount int
+	// overflowResumeTimes has, for each sender, the time from which its overflow is retained again after an invalid signature.
+	overflowResumeTimes [certificate.MaxMemberCount]time.Duration
 }
 
 func getBlockSlot(vote *certificate.Statement) slot {

@@ -28,15 +28,11 @@ type overflowVote struct {
 // sampleLateVote reports whether a statement overflows although it is for no current round. A flood delays the reading
 // of its sender's votes, so some of those that contradict a remembered block must still be broadcast.
 func (d *Detector) sampleLateVote(now time.Duration, statement *certificate.SignedStatement) bool {
-	if statement.Kind != certificate.KindPrepare && statement.Kind != certificate.KindCommit {
-		return false
-	}
-	builtHash, isKnown := d.expected.Peek(getBlockSlot(&statement.Statement))
-	return isKnown && builtHash != statement.Hash && d.members[statement.Signer].lateVoteLimiter.AllowN(convertToTime(now), 1)
+	return d.contradictsBuiltBlock(statement) && d.members[statement.Signer].lateVoteLimiter.AllowN(convertToTime(now), 1)
 }
 
 // TakeOverflow returns the verified votes to broadcast for ObserveOverflow. The receivers
-// retain none, so each vote has waited for settleTimeout, in which the other half of a pair can arrive.
+// do not retain all, so each vote has waited for settleTimeout, in which the other half of a pair can arrive.
 func (d *Detector) TakeOverflow(now time.Duration) (votes []certificate.SignedStatement) {
 	if len(d.overflow) == 0 || now-d.overflow[0].arrivedAt < settleTimeout+passInterval { // fewer frames cost less
 		return nil
@@ -56,15 +52,37 @@ func (d *Detector) TakeOverflow(now time.Duration) (votes []certificate.SignedSt
 	return votes
 }
 
-// ObserveOverflow compares the unverified votes from a peer's TakeOverflow with the retained statements.
+// ObserveOverflow compares the unverified votes from a peer's TakeOverflow with the retained statements. It retains those
+// that contradict a built block, since the true vote may come later. The blocks bound their number.
 func (d *Detector) ObserveOverflow(now time.Duration, sender certificate.MemberID, votes []certificate.SignedStatement) {
+	var retained []record
 	for i := range votes {
-		if votes[i].Signer == sender {
-			d.observe(now, sender, &votes[i], originMessage) // no honest member gossips its own
-		} else {
-			d.observe(now, sender, &votes[i], originOverflow)
+		vote := &votes[i]
+		if vote.Signer == sender {
+			d.observe(now, sender, vote, originMessage) // no honest member gossips its own
+			continue
+		}
+		d.observe(now, sender, vote, originOverflow)
+		if now < d.gossip.overflowResumeTimes[sender] || !d.contradictsBuiltBlock(vote) || !d.isWatched(vote.Signer, vote.Kind) {
+			continue
+		}
+		if _, found := d.store.findInSlot(now, vote); !found {
+			retained = append(retained, d.store.add(now, sender, vote))
 		}
 	}
+	// An honest sender has verified each vote, so one sample is enough. No sender can predict the nanoseconds of now.
+	if len(retained) > 0 && !d.verifyRecord(now, retained[uint64(now)%uint64(len(retained))]) {
+		d.gossip.overflowResumeTimes[sender] = now + retention
+	}
+}
+
+// contradictsBuiltBlock reports whether statement is a vote for another block than the one that is remembered for its slot.
+func (d *Detector) contradictsBuiltBlock(statement *certificate.SignedStatement) bool {
+	if statement.Kind != certificate.KindPrepare && statement.Kind != certificate.KindCommit {
+		return false
+	}
+	builtHash, isKnown := d.expected.Peek(getBlockSlot(&statement.Statement))
+	return isKnown && builtHash != statement.Hash
 }
 
 // recordRefused keeps an unverified statement that the member has sent as its own, in place of the oldest.
