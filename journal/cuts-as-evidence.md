@@ -28,8 +28,8 @@ The fence leaves the member's own position out, because a member that has lost a
 2. It crashes, and restarts with its disk intact.
 3. The faulty members report an earlier view, and the other f honest ones are still in it. The view counts as unused, and the leader cuts that height again.
 
-One crash beside f liars thus gives two signatures that convict it. The tests of restarts and rollbacks passed because none has members that report a false *low* position.
+One crash beside f liars thus gives two signatures that convict it. The existing tests of restarts and rollbacks did not show it.
 
 A safe rule must also refuse every view up to the position in the member's own WAL at its start, and the first view after a seal that its lock had reached. That holds only if the leader's own view change and
-commit vote count in a quorum no earlier than their fsync, and if the orderer never cuts a height twice within one process. Neither is an invariant that anything checks today. It is not built, and
+commit vote count in a quorum no earlier than their fsync, and if the orderer never cuts a height twice within one process. Both would need a proof and a search of their own. It is not built, and
 `TestLeaderWithTwoCutsForOneHeightIsConvicted` stays an expected failure.

@@ -9,6 +9,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -49,7 +50,7 @@ func (m *member) newSyncConfig(bytesPerSecond int) statesync.Config {
 	return statesync.Config{
 		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, SelectRepairable: m.selectRepairable, ConfirmTransitions: m.confirmTransitions,
-		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream, HasOffered: m.transport.HasOffered,
+		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream, HasOffered: m.transport.HasOffered, VerifySummary: searchindex.VerifySummary,
 	}
 }
 
@@ -57,7 +58,7 @@ func (m *member) newSyncConfig(bytesPerSecond int) statesync.Config {
 func (m *member) startSync() {
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
 	server.IsCurrent = m.isCurrent
-	server.SearchIndexes = m.indexer.GetDirectory()
+	server.ReadSummary = m.indexer.GetDirectory().ReadSummary
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {
 			stream = m.options.WrapStream(stream)

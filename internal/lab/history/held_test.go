@@ -1,6 +1,7 @@
 package history
 
 import (
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -176,4 +177,26 @@ func TestMemberThatIsCutOffBeforeAHoldRemovesNoSegment(t *testing.T) {
 	interceptor.isCutOff.Store(false)
 	waitForWholeLogs(t, directory, oldest)
 	require.Equal(t, "the number of removed segments", interceptor.removedCount.Load(), 0)
+}
+
+// No hash links the segments before the lost one to the log of a member that lacks them.
+func TestRunningMemberBackfillsUpToASegmentThatIsLostEverywhere(t *testing.T) {
+	t.Parallel()
+	const lostIndex = 2
+	directory := generateCouncil(t, 4, Options{RequestCount: 12_000, Rate: 3, HasSearchIndex: true, layout: smallLayout})
+	require.NoError(t, installTemplates(directory, nil, smallLayout))
+	segments := require.Value(logstore.ListSegmentFiles(logstore.GetSegmentsPath(getLogPath(directory, 0))))
+	for id := range certificate.MemberID(4) {
+		for index, segmentRange := range segments[:lostIndex+1] {
+			if index == lostIndex || id != absentID {
+				require.NoError(t, os.Remove(filepath.Join(logstore.GetSegmentsPath(getLogPath(directory, id)), segmentRange.FileName())))
+			}
+		}
+	}
+	runMembers(t, directory, 0)
+	for _, segmentRange := range segments[:lostIndex] {
+		require.WaitUntil(t, counciltest.Timeout, "every member has each earlier segment", func() bool {
+			return len(listStoringMembers(directory, logstore.SealedSegment{SegmentRange: segmentRange})) == 4
+		})
+	}
 }

@@ -13,15 +13,18 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-// ReadSummary returns, unverified, the summary in the index file of the segment at height.
-func (d *Directory) ReadSummary(height uint64) ([]byte, error) {
+// ReadSummary returns the summary in the index file of the segment at height, if VerifySummary accepts it.
+func (d *Directory) ReadSummary(certified []state.SearchRoot, height uint64) ([]byte, error) {
 	file, err := d.fileSystem.OpenFile(d.getPath(height), os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }() // nothing is written
 	encoded := make([]byte, summarySize)
-	_, err = file.ReadAt(encoded, int64(len(filePrefix)))
+	if _, err := file.ReadAt(encoded, int64(len(filePrefix))); err != nil {
+		return nil, err
+	}
+	_, err = VerifySummary(certified, encoded)
 	return encoded, err
 }
 

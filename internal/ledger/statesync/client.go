@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 	BackfillEvicted func(ctx context.Context, gap logstore.Gap) (isRestored bool, err error)
 	// SelectRepairable, if set, returns those of gaps from which Repair may restore a segment now. It may modify gaps.
 	SelectRepairable func(gaps []logstore.Gap) []logstore.Gap
+	// VerifySummary, if set, is searchindex.VerifySummary.
+	VerifySummary func(certified []state.SearchRoot, encoded []byte) (last *certificate.Header, err error)
 	// ConfirmTransitions returns when the membership of Ledger is known to be the latest. It gets
 	// the transitions that one peer reports, if any, which retired keys may have signed. The
 	// default follows them, and is only for callers whose peers are all trusted.

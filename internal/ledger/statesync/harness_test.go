@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
@@ -49,7 +50,7 @@ func newNetwork(t testing.TB, source *ledger.Ledger) *network {
 
 func (n *network) newClient(local *ledger.Ledger) *Client {
 	return NewClient(Config{
-		Ledger: local, OpenStream: n.openStream, ResponseTimeout: n.responseTimeout,
+		Ledger: local, OpenStream: n.openStream, ResponseTimeout: n.responseTimeout, VerifySummary: searchindex.VerifySummary,
 		GetLeader: func() certificate.MemberID { return n.leader },
 	})
 }

@@ -52,7 +52,7 @@ func newHeldFixture(t *testing.T, h *ledgertest.History, changes ...certificate.
 // newClient connects local to the keeper and to members that have deleted. alter may change the keeper's answers.
 func (f *heldFixture) newClient(t *testing.T, local *ledger.Ledger, alter func(r request, honest [][]byte) [][]byte) *Client {
 	n, keeperServer := newNetwork(t, f.Source), NewServer(f.keeper, 1<<40)
-	keeperServer.SearchIndexes = getSearchIndexes(f.keeperDisk)
+	keeperServer.ReadSummary = getSearchIndexes(f.keeperDisk).ReadSummary
 	n.behaviors[keeperID] = func(stream net.Conn, r request, _ [][]byte) {
 		chunks := listChunks(keeperServer, r)
 		if alter != nil {

@@ -48,7 +48,7 @@ func backfillPastLostSegment(t *testing.T, h *ledgertest.History, lostPart strin
 		require.NoError(t, localDisk.Remove(path.Join(path.Dir(lostPath), segment.FileName())))
 	}
 	local, network := h.OpenLedger(localDisk, ledgertest.TestSnapshotLag), newNetwork(t, h.OpenLedger(peerDisk, ledgertest.TestSnapshotLag))
-	network.server.SearchIndexes = getSearchIndexes(peerDisk)
+	network.server.ReadSummary = getSearchIndexes(peerDisk).ReadSummary
 	for _, id := range emptyPeerIDs {
 		network.behaviors[id] = func(stream net.Conn, _ request, _ [][]byte) { _ = writeChunk(stream, chunkUnavailable, nil) }
 	}

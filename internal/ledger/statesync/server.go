@@ -15,7 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 const (
@@ -37,8 +37,8 @@ const (
 type Server struct {
 	// IsCurrent, if set before the first stream, is what FetchSuccessor tells a peer.
 	IsCurrent func() bool
-	// SearchIndexes, if set before the first stream, lets a peer authenticate a segment without its successor.
-	SearchIndexes *searchindex.Directory
+	// ReadSummary, if set before the first stream, is searchindex.Directory.ReadSummary. It lets a peer authenticate a segment without its successor.
+	ReadSummary func(certified []state.SearchRoot, firstHeight uint64) ([]byte, error)
 
 	ledger  *ledger.Ledger
 	limiter *rate.Limiter

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -22,14 +21,14 @@ const maxSummarySearchCount = 64
 func (c *Client) fetchCertifiedEnd(ctx context.Context, source *peer, gap logstore.Gap) (*certificate.Header, error) {
 	isInGap := func(height uint64) bool { return gap.FirstHeight <= height && height <= gap.LastHeight }
 	certified := c.ledger.Machine.Directory().ListSearchRoots()
-	if !slices.ContainsFunc(certified, func(root state.SearchRoot) bool { return isInGap(root.EndHeight - 1) }) {
+	if c.config.VerifySummary == nil || !slices.ContainsFunc(certified, func(root state.SearchRoot) bool { return isInGap(root.EndHeight - 1) }) {
 		return nil, fmt.Errorf("no search root ends within heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, errUnavailable)
 	}
 	encoded, err := source.fetchValue(ctx, request{kind: requestSummary, first: gap.FirstHeight, last: gap.LastHeight})
 	if err != nil {
 		return nil, err
 	}
-	last, err := searchindex.VerifySummary(certified, encoded)
+	last, err := c.config.VerifySummary(certified, encoded)
 	if err == nil && !isInGap(last.Height) {
 		return nil, fmt.Errorf("member %d sent the summary up to height %d, outside [%d, %d]", source.id, last.Height, gap.FirstHeight, gap.LastHeight)
 	}
@@ -49,7 +48,7 @@ func (c *Client) restoreCertifiedSegment(ctx context.Context, source *peer, gap 
 }
 
 func (s *Server) writeSummary(firstHeight, lastHeight uint64, output io.Writer) error {
-	if s.SearchIndexes == nil {
+	if s.ReadSummary == nil {
 		return errUnavailable
 	}
 	certified := s.ledger.Machine.Directory().ListSearchRoots()
@@ -57,11 +56,7 @@ func (s *Server) writeSummary(firstHeight, lastHeight uint64, output io.Writer) 
 		if intact.Start.BlockCount < firstHeight {
 			break
 		}
-		encoded, err := s.SearchIndexes.ReadSummary(intact.Start.BlockCount)
-		if err != nil {
-			continue
-		}
-		if _, err := searchindex.VerifySummary(certified, encoded); err == nil {
+		if encoded, err := s.ReadSummary(certified, intact.Start.BlockCount); err == nil {
 			return writeChunk(output, chunkData, encoded)
 		}
 	}
