@@ -20,6 +20,8 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [real-client-in-simulator](real-client-in-simulator.md): Simulating the real routing and admission, what their copies hid, and why light clients collapse
 - [stage-timings](stage-timings.md): Where a member measures the stages of a request, and why only the slowest is logged
 - [where-the-time-goes](where-the-time-goes.md): The phases of a request and of a block on separate machines, beside their limits
+- [speed-at-full-size](speed-at-full-size.md): The main job at full size
+- [query-frames](query-frames.md): Query frames
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
 - [restart-fence](restart-fence.md): Why a restored disk causes no second vote
