@@ -59,6 +59,19 @@ func TestRefusalForOverloadComesWithAReport(t *testing.T) {
 	})
 }
 
+func TestMemberReportsEachChangeOfItsLagUnasked(t *testing.T) {
+	runWithStream(t, func(f *fixture, exchange func(*bulwarkv1.SubmitStreamRequest) *bulwarkv1.SubmitStreamResponse) {
+		submissions := f.Members[0].Server.Submissions
+		submissions.ObserveLag(time.Second)
+		require.Equal(f.t, "lag_ms of a slow member", exchange(nil).GetLoadReport().GetLagMs(), 120)
+		time.Sleep(5 * time.Second)
+		submissions.ObserveLag(0)
+		if report := exchange(nil).GetLoadReport(); report == nil || report.GetLagMs() != 0 {
+			f.t.Errorf("got %v, expected a report without a lag", report)
+		}
+	})
+}
+
 func (f *fixture) makeInputs() []*state.Input {
 	return []*state.Input{require.Value(state.NewRequestInput(f.signRequest(engineer, apitest.NewOpening(20)).Encode()))}
 }

@@ -6,7 +6,7 @@
 //     In an overload the submissions go in batches (stream.go).
 //  4. A member that does not answer a probe is frozen, and its connection is soon replaced (liveness.go).
 //     Another stands in for it once calls wait (spares.go).
-//  5. Members are ranked by their latency, and penalized for a call that needed another member (selector.go).
+//  5. Members are ranked by their latency and the lag that they report, and penalized for a call that needed another member (selector.go).
 //
 // A [Router] is a deterministic state machine. It has no goroutine, lock, socket, clock or
 // source of randomness of its own, and iterates over no map. Package client drives it

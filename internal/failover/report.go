@@ -19,7 +19,8 @@ const (
 
 // report is what a member has said about the council, on its current stream.
 type report struct {
-	delay                   time.Duration
+	// lag is about the member itself, and holds until its next report.
+	delay, lag              time.Duration
 	isStalled, isOverloaded bool
 	// receivedAt is zero for a member of an earlier release, which sends no reports.
 	receivedAt time.Time
@@ -61,6 +62,9 @@ func (r *Router) recordReport(e *Endpoint, received *bulwarkv1.LoadReport, now t
 		e.stream.sender.Wake()
 	}
 	p.delay = min(time.Duration(received.GetDelayMs())*time.Millisecond, maxReportedDelay)
+	if lag := min(time.Duration(received.GetLagMs())*time.Millisecond, maxReportedDelay); lag != p.lag {
+		p.lag, r.rankedAt = lag, time.Time{}
+	}
 	p.isStalled, p.isOverloaded, p.receivedAt = received.GetIsStalled(), received.GetIsOverloaded(), now
 	if !e.probedAt.IsZero() {
 		p.horizon = selectLaterTime(p.horizon, e.probedAt.Add(r.getRoundTrip(e.member.Site)/2-addTolerance(p.delay)))

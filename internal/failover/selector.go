@@ -133,7 +133,7 @@ func (h *history) isSuspect(now time.Time) bool {
 	return now.Sub(h.suspectedAt) < wholePoolAge || now.Before(h.getPenaltyEnd())
 }
 
-// computeScore returns the member's latency, plus what remains of its penalty. It adds
+// computeScore returns the member's latency, plus its reported lag and what remains of its penalty. It adds
 // timelyLatency for a handshake, and for a suspect at the site, which often fails as a whole.
 func (r *Router) computeScore(e *Endpoint, now time.Time) time.Duration {
 	score := e.latency
@@ -141,6 +141,9 @@ func (r *Router) computeScore(e *Endpoint, now time.Time) time.Duration {
 		score = r.baseline + r.getRoundTrip(e.member.Site)
 	}
 	score += max(e.getPenaltyEnd().Sub(now), 0)
+	if e.stream != nil {
+		score += e.stream.report.lag
+	}
 	isUntested := now.Sub(r.withheldAt) < wholePoolAge && !e.measuredAt.After(r.withheldAt)
 	for _, isWorse := range [...]bool{e.isSuspect(now), e.isOverloaded(), isUntested, !e.IsReady(), r.isAwaitingOwnSite(e, now), slices.Contains(r.suspectSites, e.member.Site)} {
 		if isWorse {

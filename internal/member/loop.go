@@ -171,6 +171,7 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 	if now.Monotonic >= l.nextStatusAt || r.Leader() != m.status.Load().Leader {
 		l.nextStatusAt = now.Monotonic + statusInterval
 		m.publishStatus(r.Status())
+		m.server.Submissions.ObserveLag(r.GetLag())
 	}
 	if progress, last := r.GetProgress(), m.progress.Load(); last == nil || *last != progress {
 		m.progress.Store(new(progress))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,6 +45,9 @@ type apiPort struct {
 	busyWorkerCount int
 	// congestedStreams get a load report at the end of the stall or the overload.
 	congestedStreams []*apiStream
+	// clientStreams get one at each change of lag.
+	clientStreams []*apiStream
+	lag           admission.LagFilter
 }
 
 // authenticationJob is the candidates of one message.
@@ -94,7 +98,20 @@ func (r *livenessRun) getPort(member *process) *apiPort {
 			expired.answer(apiAnswer{err: errWaitTimeout})
 		}
 	})
+	r.repeatEvery(admission.ReportInterval, port.observeLag)
 	return port
+}
+
+func (a *apiPort) observeLag() {
+	if a.hasEnded() || a.process.isPaused || a.isWithholding() || !a.lag.Update(a.process.replica.GetLag(), a.run.getTime()) {
+		return
+	}
+	a.run.tracef("%s reports a lag of %s", a.process.node, a.lag.GetLag())
+	a.clientStreams = slices.DeleteFunc(a.clientStreams, func(stream *apiStream) bool { return stream.client.isClosed })
+	for _, stream := range a.clientStreams {
+		stream.isReportDue = true
+		stream.wakeSender()
+	}
 }
 
 func (a *apiPort) hasEnded() bool { return a.process.node.process != a.process }

@@ -59,7 +59,11 @@ type apiStream struct {
 }
 
 func (a *apiPort) openStream(client *clientStream) *apiStream {
-	return &apiStream{port: a, client: client, credit: admission.NewCredit(a.run.getTime())}
+	stream := &apiStream{port: a, client: client, credit: admission.NewCredit(a.run.getTime())}
+	if client != nil {
+		a.clientStreams = append(a.clientStreams, stream)
+	}
+	return stream
 }
 
 func (s *apiStream) IsSigned() bool       { return s.isSigned }
@@ -221,6 +225,15 @@ func (s *apiStream) wakeSender() {
 	}
 }
 
+// makeFirstReport returns what a client that has long been connected knows about the member. s is nil if that is not running.
+func (s *apiStream) makeFirstReport() *bulwarkv1.LoadReport {
+	report := new(bulwarkv1.LoadReport)
+	if s != nil {
+		report.SetLag(s.port.lag.GetLag())
+	}
+	return report
+}
+
 // takeLoadReport returns a report, and has another follow a congested one.
 func (s *apiStream) takeLoadReport() *bulwarkv1.LoadReport {
 	a, report := s.port, s.port.makeLoadReport()
@@ -230,7 +243,9 @@ func (s *apiStream) takeLoadReport() *bulwarkv1.LoadReport {
 			a.watchCongestion()
 		}
 	}
-	return bulwarkv1.NewLoadReport(report.Delay, report.IsStalled, report.IsOverloaded)
+	message := bulwarkv1.NewLoadReport(report.Delay, report.IsStalled, report.IsOverloaded)
+	message.SetLag(a.lag.GetLag())
+	return message
 }
 
 func (s *apiStream) sendAnswers() {

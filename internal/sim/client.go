@@ -10,7 +10,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/failover"
 	"github.com/bulwark-council/bulwark/internal/state"
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // lightClientCount is the number of client machines of a run with light clients.
@@ -91,7 +90,7 @@ func (r *livenessRun) newClient(site int, members []*node) *client {
 	for _, e := range c.router.ListEndpoints() {
 		if link, _ := e.GetConnection().(*memberLink); link.stream != nil {
 			c.router.MarkReady(link.stream.route, connectedAt)
-			c.router.ReceiveMessage(link.stream.route, new(bulwarkv1.LoadReport), connectedAt)
+			c.router.ReceiveMessage(link.stream.route, link.stream.server.makeFirstReport(), connectedAt)
 		}
 	}
 	c.isConnecting = false

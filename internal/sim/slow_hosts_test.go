@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -128,6 +129,21 @@ func BenchmarkSlowHosts(b *testing.B) {
 			b.ReportMetric(float64(r.status.View), "view-changes")
 			b.ReportMetric(0, "ns/op")
 		})
+	}
+}
+
+// A client makes five calls in this run, so it cannot learn from its own.
+func TestCallsAvoidMembersThatAreSlowerThanMost(t *testing.T) {
+	const slowCount = 3
+	t.Parallel()
+	r := runSlowHosts(31, *stressSeed, 2500*time.Millisecond, func(r *livenessRun) { r.pauseFollowers(slowCount, 0.5, 30*time.Millisecond) })
+	slow := r.listSlowFollowers(slowCount)
+	for _, member := range r.nodes {
+		require.Equal(t, member.String()+" reports a lag", r.getPort(member.process).lag.GetLag() > 0, slices.Contains(slow, member))
+	}
+	calls := r.listCallsByWait(1500 * time.Millisecond)
+	if count := len(filter(calls, func(sent *call) bool { return slices.Contains(slow, sent.firstMember) })); count > len(calls)/500 {
+		t.Errorf("%d of %d calls went first to a slow member, expected at most 0.2%%", count, len(calls))
 	}
 }
 

@@ -10,17 +10,40 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// congestionWatcher tells the streams that have reported a stall or an overload when it has ended, so that clients need not poll.
+// congestionWatcher tells the streams that have reported a stall or an overload when it has
+// ended, and all streams when the member's lag changes, so that clients need not poll.
 type congestionWatcher struct {
 	requested wait.Signal
 
 	mutex sync.Mutex
 	// ended is nil unless a stream waits for it.
 	ended chan struct{}
+	lag   admission.LagFilter
+	// lagChanged is closed and replaced at each change of lag.
+	lagChanged chan struct{}
 }
 
 func newCongestionWatcher() *congestionWatcher {
-	return &congestionWatcher{requested: wait.NewSignal()}
+	return &congestionWatcher{requested: wait.NewSignal(), lagChanged: make(chan struct{})}
+}
+
+// watchLag returns the lag to report, and a channel that is closed once it changes.
+func (w *congestionWatcher) watchLag() (time.Duration, <-chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lag.GetLag(), w.lagChanged
+}
+
+// ObserveLag takes the replica's latest measurement of its lag. It does not block.
+func (s *Service) ObserveLag(measured time.Duration) {
+	w := s.congestion
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.lag.Update(measured, time.Now()) {
+		s.Logger.Info("reporting another lag to clients", "lag", w.lag.GetLag().String())
+		close(w.lagChanged)
+		w.lagChanged = make(chan struct{})
+	}
 }
 
 // watchEnd returns a channel that is closed once the member's load report shows no congestion.
@@ -69,7 +92,10 @@ func (s *Service) hasSpareCapacity() bool {
 func (s *streamSession) addLoadReport() {
 	s.metrics.loadReports.Inc()
 	report := s.makeLoadReport()
-	s.response.LoadReport, s.congestionEnded = bulwarkv1.NewLoadReport(report.Delay, report.IsStalled, report.IsOverloaded), nil
+	lag, lagChanged := s.congestion.watchLag()
+	s.response.LoadReport = bulwarkv1.NewLoadReport(report.Delay, report.IsStalled, report.IsOverloaded)
+	s.response.LoadReport.SetLag(lag)
+	s.congestionEnded, s.lagChanged = nil, lagChanged
 	if report.IsCongested() {
 		s.congestionEnded = s.congestion.watchEnd()
 	}

@@ -80,6 +80,8 @@ type streamSession struct {
 	isCapacityDue, isReportDue atomic.Bool
 	// congestionEnded is nil unless the last load report showed a stall or an overload.
 	congestionEnded <-chan struct{}
+	// lagChanged is closed once the lag of that report is out of date.
+	lagChanged <-chan struct{}
 
 	// sequence is the latest membership that the client knows.
 	sequence uint64
@@ -150,6 +152,10 @@ func (s *streamSession) runSender(ctx context.Context, received <-chan error) er
 			}
 		case <-s.congestionEnded:
 			s.congestionEnded = nil
+			s.isReportDue.Store(true)
+			s.box.posted.Notify()
+		case <-s.lagChanged:
+			s.lagChanged = nil
 			s.isReportDue.Store(true)
 			s.box.posted.Notify()
 		case err := <-received:

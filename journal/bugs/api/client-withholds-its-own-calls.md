@@ -8,7 +8,7 @@ Such a limit shortens only a queue that the client's own calls have caused. If t
 The newest call then went first, so the oldest timed out. A call within 1 s of its deadline was not sent at all, which is half of that scenario's timeout.
 
 **Fix.** The limit is deleted, with `MarkOverloaded`, its estimate of the successes, and the separate pace of its backlog. A client holds back only what exceeds 2,048 outstanding calls.
-The [review of the request path](../consensus/overload-admits-seconds-of-work.md) had proposed that.
+The [review of the request path](../consensus/overload-admits-seconds-of-work.md) had proposed that. [slow-origins.md](../../slow-origins.md#the-clients-own-limit) has the cost.
 
 **Test.** `TestClientThatGetsLateAnswersFromAllMembersSendsEveryCall`. The three tests of the deleted rule are deleted with it:
 `TestWindowFollowsTheSuccessesInAnOverload`, `TestBacklogOfAnOverloadGetsAsManySlotsAsNewCalls` and `TestWindowKeepsTheRateOfASlowCouncil`.

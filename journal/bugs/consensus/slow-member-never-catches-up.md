@@ -15,6 +15,6 @@ On one machine it shows with 7 members at 600 requests a second, if one shares a
 **Fix.** A member starts bulk catch-up once a commit QC and the logs of f + 1 peers are over 128 blocks ahead, whatever it holds. The QC alone is not enough, since after a power loss all members may be replaying its blocks from their WALs.
 Only an administrator's request can hold a change set that the verifier checks. A member asks for no cut that it would drop.
 
-**Remainder.** A machine that is too slow for the load alternates between `voting` and `syncing`, and is up to 128 blocks behind while it votes.
+**Remainder.** A machine that is too slow for the load alternates between `voting` and `syncing`, and is up to 128 blocks behind while it votes. [It tells its clients](../../slow-origins.md) to use other members.
 
 **Tests.** `TestMemberThatItsPeersOutrunCatchesUpInBulk`, `TestOnlyTheReviewOfAnAdministratorMayHoldAChangeSet` and `TestLaggingMemberAsksForNoCutThatItWouldDrop`.

@@ -518,8 +518,8 @@ type SubmitStreamResponse struct {
 	Refusals        []*TaggedRefusal `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The blocks take all that waits, and load_report would show no overload, no stall and a delay under 500 ms.
 	HasSpareCapacity bool `protobuf:"varint,5,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
-	// Set in the first message, in the answer to queries_load, beside a refusal for overload, and
-	// once the stall or the overload of the last report has ended. Earlier releases never set it.
+	// Set in the first message, in the answer to queries_load, beside a refusal for overload, once the stall
+	// or the overload of the last report has ended, and when lag_ms changes. Earlier releases never set it.
 	LoadReport    *LoadReport `protobuf:"bytes,6,opt,name=load_report,json=loadReport,proto3" json:"load_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -605,7 +605,9 @@ type LoadReport struct {
 	// Requests wait, and nothing has been committed for 300 ms.
 	IsStalled bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// The requests of many principals exceed the capacity of the council or of this member.
-	IsOverloaded  bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// By how much a call may take longer at this member than at most others, because its machine is slow.
+	LagMs         uint32 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +661,13 @@ func (x *LoadReport) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *LoadReport) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
 }
 
 // ProvenEntry is the entry logged under a submission's principal and ID. If it
@@ -3948,13 +3957,14 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\brefusals\x18\x04 \x03(\v2\x19.bulwark.v1.TaggedRefusalR\brefusals\x12,\n" +
 	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\x127\n" +
 	"\vload_report\x18\x06 \x01(\v2\x16.bulwark.v1.LoadReportR\n" +
-	"loadReport\"k\n" +
+	"loadReport\"\x82\x01\n" +
 	"\n" +
 	"LoadReport\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x02 \x01(\bR\tisStalled\x12#\n" +
-	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\"a\n" +
+	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12\x15\n" +
+	"\x06lag_ms\x18\x04 \x01(\rR\x05lagMs\"a\n" +
 	"\vProvenEntry\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
