@@ -31,6 +31,9 @@ func (p *Prover) proveCommitted(ctx context.Context, key certificate.RequestKey,
 		return nil, OverloadedRefusal
 	}
 	defer release()
+	if index, isFound := p.Store.FindRecentDecision(key); isFound {
+		return p.ProveEntry(ctx, index)
+	}
 	notCurrent := p.CheckCurrent() // first, because the member may catch up during the lookup
 	indexes, err := p.GetStore(ctx).Lookup(key, idTime)
 	if err != nil {

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
@@ -46,6 +47,21 @@ func (r Reader) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 		}
 		next = segment.NewHeightTarget(end.BlockCount)
 	}
+}
+
+// FindRecentDecision returns the last index of Lookup if that is a decision in a frame in memory. It
+// saves reading and verifying the frame of the pending entry, which is as old as the request's reviews took.
+func (s *Store) FindRecentDecision(key certificate.RequestKey) (index uint64, isFound bool) {
+	current, fingerprint := s.view.Load(), segment.ComputeFingerprint(key)
+	for _, frame := range append(slices.Clip(current.closed), current.open) {
+		for _, offset := range segment.FindOffsets(frame.Fingerprints, fingerprint) {
+			summary, err := certificate.PeekEntry(frame.Entries[offset])
+			if err == nil && summary.Key() == key && summary.Outcome != certificate.OutcomePending {
+				return frame.FirstIndex() + offset, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // findCandidates searches the frame in memory or the segment that holds block.
