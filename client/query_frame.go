@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ func (e *endpoint) startTLS(socket nonblock.Conn, config *tls.Config) (net.Conn,
 	conn := tls.Client(buffered, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = socket.Close() // err is the cause
+		if ctx.Err() != nil {
+			err = fmt.Errorf("TLS handshake: %w", context.Cause(ctx))
+		}
 		return nil, err
 	}
 	if conn.ConnectionState().NegotiatedProtocol != queryframe.Protocol { // a member of an earlier release

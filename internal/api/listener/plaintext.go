@@ -16,21 +16,22 @@ type plaintextConn struct {
 	tls     *tls.Conn
 	metered *Connection
 	streams queryframe.Scanner
-	// frames carries the plaintext. The first Read sets it, and net/http writes nothing before that.
-	frames net.Conn
+	// frames carries the plaintext. The first Read may replace it, before net/http starts another goroutine.
+	frames       net.Conn
+	isNegotiated bool
 }
 
 func newPlaintextConn(metered *Connection, config *tls.Config) *plaintextConn {
 	conn := tls.Server(metered, config)
-	return &plaintextConn{Conn: conn, tls: conn, metered: metered, streams: queryframe.NewClientScanner()}
+	return &plaintextConn{Conn: conn, tls: conn, frames: conn, metered: metered, streams: queryframe.NewClientScanner()}
 }
 
 func (c *plaintextConn) Read(buffer []byte) (int, error) {
 	if c.metered.Spend(c.metered.lifetime, admission.MessageCost) != nil {
 		return 0, net.ErrClosed
 	}
-	if c.frames == nil {
-		c.frames = c.negotiateFrames()
+	if !c.isNegotiated {
+		c.frames, c.isNegotiated = c.negotiateFrames(), true
 	}
 	length, err := c.frames.Read(buffer)
 	// A handler's own charge comes too late: net/http reads on before the handler runs.
