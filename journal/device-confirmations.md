@@ -1,6 +1,6 @@
 # What a redemption costs the device
 
-Status: built. A device with a client of its own still sends f + 1 queries for each redemption. The gain of each change with 31 members is not measured.
+Status: built. A device with a client of its own still sends f + 1 queries for each redemption. The gain of each change with 31 members is not measured. [Query frames](query-frames.md) have since replaced the streams.
 
 ## The problem
 
