@@ -16,6 +16,7 @@ import (
 // A requester chooses the type of each context value, and a device may read the string "07" as the integer 7.
 // From Rules5, a test for equality therefore fails, as `<` does, if a context value in it has another type than the
 // values on the other side, and a false result could loosen the decision. docs/policy.md has the exact rule.
+// From Rules6 it also fails for a string that differs from one of those values only in the case of ASCII letters.
 //
 // Cedar has no test of a type, so such a test `t` is compiled as `guard.passes && t`. Reading the entity `guard`
 // calls evaluation.Get, which makes the check, so that it runs only where Cedar's evaluation reaches the test.
@@ -168,6 +169,8 @@ func hasContextTerm(t term) bool { return t.isContext || slices.ContainsFunc(t.p
 type typeChecks struct {
 	guards        [][]*contextEquality
 	contextRecord types.Record
+	// checksStringCase is true from Rules6.
+	checksStringCase bool
 	// expectedValues is the result of listExpectedValues, or nil before the first mismatch.
 	expectedValues map[expectedValue]bool
 	// mismatches describes each guard that has failed, in the order of Cedar's errors.
@@ -212,15 +215,21 @@ func (e *evaluation) explainError(text string) string {
 // may spell any of them that has another type, as "07" does in `[7, "all"]`.
 func (e *evaluation) checkType(subject term, others []term) bool {
 	var otherValue types.Value
+	hasOtherSpelling := false
 	text, isString := subject.value.(types.String)
 	isUnambiguous := e.containsValue(others, func(_ *term, value types.Value) bool {
 		if !isSameType(value, subject.value) {
 			otherValue = value
 			return false
 		}
-		return !isString || text.Equal(value)
+		if !isString || text.Equal(value) {
+			return true
+		}
+		other, _ := value.(types.String)
+		hasOtherSpelling = hasOtherSpelling || e.checksStringCase && isEqualInASCIICase(string(text), string(other))
+		return false
 	})
-	if isUnambiguous || otherValue == nil {
+	if isUnambiguous || otherValue == nil && !hasOtherSpelling {
 		return true
 	}
 	if e.expectedValues == nil {
@@ -228,6 +237,10 @@ func (e *evaluation) checkType(subject term, others []term) bool {
 	}
 	if e.expectedValues[newExpectedValue(&subject)] {
 		return true
+	}
+	if otherValue == nil {
+		e.mismatches = append(e.mismatches, fmt.Sprintf("%s differs only in case from a string with which it is compared", subject.name))
+		return false
 	}
 	e.mismatches = append(e.mismatches, fmt.Sprintf("type error: %s, of type %s, is compared with a value of type %s",
 		subject.name, getTypeName(subject.value), getTypeName(otherValue)))
@@ -258,3 +271,16 @@ func (e *evaluation) recordExpectedValue(subject term, others []term) bool {
 }
 
 func isSameType(a, b types.Value) bool { return reflect.TypeOf(a) == reflect.TypeOf(b) }
+
+// isEqualInASCIICase folds no other letters, whose tables change between versions of Unicode.
+func isEqualInASCIICase(a, b string) bool {
+	if len(a) != len(b) {
+		return false
+	}
+	for i := range len(a) {
+		if lower := a[i] | 0x20; a[i] != b[i] && (lower != b[i]|0x20 || lower < 'a' || lower > 'z') {
+			return false
+		}
+	}
+	return true
+}

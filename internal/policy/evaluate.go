@@ -271,6 +271,7 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 func (s *Set) computeResult(e *evaluation) (result Result) {
 	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
 	e.guards, e.hasKeyAttributes = s.typeGuards, s.rulesVersion >= certificate.Rules5
+	e.checksStringCase = s.rulesVersion >= certificate.Rules6
 	diagnostic, isDecided := e.decideByPredicates()
 	if !isDecided {
 		diagnostic = e.evaluateConditions()

@@ -8,7 +8,7 @@ import (
 
 // Most conditions compare a few Booleans, integers and strings, and building Cedar's records for them takes longer than
 // the comparisons. Such conditions are also compiled to predicates. A predicate only ever confirms a result that Cedar
-// would give without an error: on a missing attribute, or on operands of two types, it gives up, and Cedar evaluates the
+// would give without an error: on a missing attribute, operands of two types or strings in two cases, it gives up, and Cedar evaluates the
 // whole request. So every error and every type guard stays Cedar's. TestPredicatesAgreeWithCedar compares the two.
 
 // predicate is a compiled Boolean expression. Its value has no meaning unless isDecided is true.
@@ -140,7 +140,8 @@ func testOperands(leftNode, rightNode ast.IsNode, test func(left, right scalar) 
 
 func compileEquality(leftNode, rightNode ast.IsNode) predicate {
 	return testOperands(leftNode, rightNode, func(left, right scalar) (bool, bool) {
-		return left == right, left.hasKnownType() && left.kind == right.kind
+		isEqual := left == right
+		return isEqual, left.hasKnownType() && left.kind == right.kind && (isEqual || left.kind != scalarString || !isEqualInASCIICase(left.text, right.text))
 	})
 }
 
@@ -163,14 +164,14 @@ func compileLike(node ast.NodeTypeLike) predicate {
 // compileContains supports a set of literals of one type.
 func compileContains(node ast.NodeTypeContains) predicate {
 	set, _ := node.Left.(ast.NodeTypeSet)
-	isElement, kind := map[scalar]bool{}, scalarUnknown
+	isElement, isFoldedElement, kind := map[scalar]bool{}, map[string]bool{}, scalarUnknown
 	for _, element := range set.Elements {
 		literal, _ := element.(ast.NodeValue)
 		value := newScalar(literal.Value)
 		if !value.hasKnownType() || kind != scalarUnknown && value.kind != kind {
 			return nil
 		}
-		isElement[value], kind = true, value.kind
+		isElement[value], isFoldedElement[foldCase(value.text)], kind = true, true, value.kind
 	}
 	if kind == scalarUnknown {
 		return nil
@@ -179,7 +180,10 @@ func compileContains(node ast.NodeTypeContains) predicate {
 		if value.kind != kind || len(value.text) > maxPlainValueSize {
 			return false, false
 		}
-		return isElement[value], true
+		if isElement[value] {
+			return true, true
+		}
+		return false, kind != scalarString || !isFoldedElement[foldCase(value.text)]
 	})
 }
 
