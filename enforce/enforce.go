@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // DefaultMaxPinAge is the default of Guard.MaxPinAge.
@@ -232,7 +233,35 @@ func (g *Guard) isProvedExpired(ctx context.Context, approval *certificate.Certi
 }
 
 // checkRedeemable fails if a redemption of the verified approval would now be denied. It never uses the approval.
+// A dry run has the time of the last block, so a denial that a lease or a freeze may cause is confirmed after the next one.
 func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certificate, resource string) error {
+	err := g.screenRedemption(ctx, approval, resource)
+	denied, isDenied := errors.AsType[*DeniedError](err)
+	if !isDenied || !denied.NotBefore.IsZero() || denied.Reason != certificate.ReasonLeaseHeld && denied.Reason != certificate.ReasonForbidden {
+		return err
+	}
+	if g.waitForNextBlock(ctx) != nil {
+		return err
+	}
+	return g.screenRedemption(ctx, approval, resource)
+}
+
+// waitForNextBlock fails if no block follows the latest within maxHeaderAge.
+func (g *Guard) waitForNextBlock(ctx context.Context) error {
+	const pollInterval = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, maxHeaderAge)
+	defer cancel()
+	first, err := g.client.GetLatestHeader(ctx)
+	for latest := first; err == nil && latest.Header.Height <= first.Header.Height; {
+		if err = wait.Sleep(ctx, pollInterval); err == nil {
+			latest, err = g.client.GetLatestHeader(ctx)
+		}
+	}
+	return err
+}
+
+// screenRedemption is checkRedeemable at the time of the last block.
+func (g *Guard) screenRedemption(ctx context.Context, approval *certificate.Certificate, resource string) error {
 	request, err := certificate.NewUseRequest(certificate.RequestRedeem, approval, resource)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -247,7 +276,7 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 		if approval, err = g.refreshApproval(ctx, approval); err != nil {
 			return err
 		}
-		return g.checkRedeemable(ctx, approval, resource)
+		return g.screenRedemption(ctx, approval, resource)
 	}
 	if err != nil {
 		return fmt.Errorf("check the approval at index %d: %w", approval.Index, err)

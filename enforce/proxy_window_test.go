@@ -23,3 +23,17 @@ func TestProxyReadsTheBodyFromTheStartOfTheUseWindow(t *testing.T) {
 		f.checkUpload(handler, http.StatusBadRequest, approval, programPath, 1, failingBody)
 	})
 }
+
+func TestProxyReadsTheBodyFromTheEndOfALease(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Govern(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `permit (principal, action, resource);
+@lease("acquire") permit (principal, action == Action::"lease.acquire", resource);`})
+		handler, approval := f.newUnconnectedProxy(), f.approveProgram(nil)
+		lease := apitest.Submit(t, f.client, "eng-0001", certificate.Request{Action: "lease.acquire", Resource: "pump", ValiditySeconds: 10}, certificate.OutcomeApproved)
+		f.checkUpload(handler, http.StatusForbidden, approval, programPath, 1, failingBody)
+		time.Sleep(time.Until(lease.Entry.ExpiresAt().Time().Add(-200 * time.Millisecond)))
+		apitest.Submit(t, f.client, "eng-0001", apitest.NewOpening(20), certificate.OutcomeApproved) // the last block for a second
+		time.Sleep(time.Until(lease.Entry.ExpiresAt().Time()))
+		f.checkUpload(handler, http.StatusBadRequest, approval, programPath, 1, failingBody)
+	})
+}
