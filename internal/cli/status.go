@@ -41,7 +41,7 @@ type statusReport struct {
 	Members     []memberReport `json:"members"`
 
 	// voterCount is the length of client.ListVoters.
-	voterCount int
+	voterCount, connectedCount int
 }
 
 type memberReport struct {
@@ -98,6 +98,7 @@ func (s *session) fetchStatuses() ([]client.MemberStatus, error) {
 	if refusal := findPrincipalRefusal(statuses, s.client.Council().Membership().FaultLimit()); refusal != nil {
 		return statuses, s.explainError(refusal)
 	}
+	doctor.RemoveUnprovenKeys(s.command.Context(), s.client.Council(), statuses)
 	return statuses, nil
 }
 
@@ -124,7 +125,11 @@ func newStatusReport(council *certificate.Council, statuses []client.MemberStatu
 	membership := council.Membership()
 	report := &statusReport{CouncilID: council.ID(), QuorumSize: membership.QuorumSize()}
 	voters := client.ListVoters(membership, statuses)
-	report.voterCount, report.FaultMargin = len(voters), client.CountConnectedMembers(voters)-report.QuorumSize
+	report.voterCount, report.connectedCount = len(voters), client.CountConnectedMembers(voters)
+	report.FaultMargin = report.connectedCount - report.QuorumSize
+	if report.FaultMargin > 0 { // a convicted member votes, but is a fault already
+		report.FaultMargin = max(0, client.CountConnectedMembers(doctor.ListDependableVoters(membership, statuses))-report.QuorumSize)
+	}
 	report.WholeLogCount = len(doctor.ListWholeLogs(membership, statuses))
 	report.Rules, report.RulesNote = doctor.DescribeRules(membership, statuses)
 	report.Verification = doctor.FindVerification(council, statuses)
@@ -199,7 +204,7 @@ func (m *memberReport) describeLogGaps() string {
 }
 
 func (r *statusReport) describeQuorum() string {
-	summary := doctor.DescribeVoters(r.VotingCount, r.voterCount, r.QuorumSize+r.FaultMargin, len(r.Members)) + fmt.Sprintf("; the quorum is %d", r.QuorumSize)
+	summary := doctor.DescribeVoters(r.VotingCount, r.voterCount, r.connectedCount, len(r.Members)) + fmt.Sprintf("; the quorum is %d", r.QuorumSize)
 	if r.MembershipNote != "" {
 		return summary + ", but " + r.MembershipNote
 	}

@@ -80,3 +80,15 @@ func TestStatusReportsNoHaltWhileTheLeaderOfAQuorumCommits(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusCountsNoConvictedMemberAsSpare(t *testing.T) {
+	council := chaintest.New(t, 7, []byte("genesis")).Council
+	for convictedCount, expectedMargin := range []int{2, 1, 0, 0} {
+		statuses := newLinkedStatuses(council.Membership(), nil)
+		for i := range statuses {
+			statuses[i].Convicted = []certificate.MemberID{0, 1, 2}[:convictedCount]
+		}
+		expected := fmt.Sprintf("7 of 7 members are voting; the quorum is 5, so %d more can stop", expectedMargin)
+		require.Equal(t, "the summary", newStatusReport(council, statuses).describeQuorum(), expected)
+	}
+}

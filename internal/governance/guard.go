@@ -5,24 +5,18 @@ package governance
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-const (
-	retryInterval = 250 * time.Millisecond
-	// probeTimeout is short because a paused member uses all of it.
-	probeTimeout = 3 * time.Second
-)
+const retryInterval = 250 * time.Millisecond
 
 // MembershipGuard compares a membership change with the statuses of the current members.
 type MembershipGuard struct {
@@ -64,8 +58,6 @@ func (g *MembershipGuard) CheckChange(ctx context.Context, next *certificate.Mem
 // probeUnlistedKeys completes the statuses of members of earlier releases, which list no keys. A member loads
 // its two keys together, so a handshake under the transport key that next proposes shows that it has both.
 func probeUnlistedKeys(ctx context.Context, next *certificate.Membership, statuses []client.MemberStatus) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for i, status := range statuses {
@@ -74,12 +66,7 @@ func probeUnlistedKeys(ctx context.Context, next *certificate.Membership, status
 			continue
 		}
 		probes.Go(func() {
-			conn, err := resolver.DialTCP(ctx, status.Member.APIAddress)
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			if tls.Client(conn, auth.NewClientConfig(proposed.TransportKey)).HandshakeContext(ctx) == nil {
+			if doctor.ProvesTransportKey(ctx, status.Member.APIAddress, proposed.TransportKey) {
 				statuses[i].PublicKeys = []certificate.PublicKey{proposed.SigningKey, proposed.TransportKey}
 			}
 		})

@@ -225,6 +225,10 @@ func TestSuccessorResumesLoadingAfterARestartAndAdmitsALateMember(t *testing.T) 
 	}, 0, 1, 2)
 	require.WaitUntil(t, counciltest.Timeout, "a member has committed two parts", func() bool { return advancedMember.Load() != nil })
 	s.runAs("eng-0000", exitUnknown, "request", "--action", "breaker.close", "--resource", leasedResource, "--timeout", "1s")
+	require.WaitUntil(t, counciltest.Timeout, "status shows the progress of a successor without a recent block", func() bool {
+		output := s.runAs("admin-0", exitSuccess, "status")
+		return bytes.Contains(output, []byte("blocks to go; member")) && bytes.Contains(output, []byte("has no block of the last"))
+	})
 	stop()
 	requireOutput(t, s.assembleSuccessor(exitError, advancedMember.Load().directory.Path, t.TempDir(), s.formerDescriptorPaths, "--force"), "is incomplete")
 

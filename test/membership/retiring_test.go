@@ -39,13 +39,17 @@ func (c *council) fetchStatus() (report statusReport) {
 	return report
 }
 
-// fetchVerificationMetrics reports whether member 0 exports a due verification, and an unverified membership.
-func (c *council) fetchVerificationMetrics() (arePositive [2]bool) {
-	config := require.Value(memberdir.LoadConfig(provision.GetMemberPath(c.Directory, 0)))
+func (c *council) fetchMetrics(id certificate.MemberID) []byte {
+	config := require.Value(memberdir.LoadConfig(provision.GetMemberPath(c.Directory, id)))
 	request := require.Value(http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://"+config.MetricsListen+"/metrics", nil))
 	response := require.Value(http.DefaultClient.Do(request)) //nolint:bodyclose // closed below
 	defer response.Body.Close()
-	metrics := require.Value(io.ReadAll(response.Body))
+	return require.Value(io.ReadAll(response.Body))
+}
+
+// fetchVerificationMetrics reports whether member 0 exports a due verification, and an unverified membership.
+func (c *council) fetchVerificationMetrics() (arePositive [2]bool) {
+	metrics := c.fetchMetrics(0)
 	for i, name := range []string{"bulwark_log_verification_due", "bulwark_unverified_membership_age_seconds"} {
 		arePositive[i] = !bytes.Contains(metrics, []byte("\n"+name+" 0\n")) && bytes.Contains(metrics, []byte("\n"+name+" "))
 	}
@@ -73,6 +77,21 @@ func (c *council) fillFrame(ids ...certificate.MemberID) (activePaths []string) 
 		activePaths = append(activePaths, path)
 	}
 	return activePaths
+}
+
+func TestRetiringMachineExportsNoViewOfTheCouncil(t *testing.T) {
+	t.Parallel()
+	const removedID = 4
+	c := startCouncil(t, 5)
+	c.approveProposal(c.proposeChange("remove-members", strconv.Itoa(removedID)))
+	hasMetric := func(id certificate.MemberID, name string) bool {
+		return bytes.Contains(c.fetchMetrics(id), []byte("\n"+name))
+	}
+	c.WaitUntil("the removed machine exports no block time", func() bool { return !hasMetric(removedID, "bulwark_block_time_seconds") })
+	for name, expected := range map[string]bool{"bulwark_state": false, "bulwark_live_peers": false, "bulwark_convicted_members": false, "bulwark_disk_free_bytes": true} {
+		require.Equal(t, "whether the removed machine exports "+name, hasMetric(removedID, name), expected)
+		require.Equal(t, "whether a member exports "+name, hasMetric(0, name), true)
+	}
 }
 
 // The damage changes no file's size and no status, so nothing but a read of the disks shows it.

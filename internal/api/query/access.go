@@ -43,6 +43,8 @@ func (s *Service) authenticateReader(ctx context.Context, header string) (reader
 	if refusal != nil {
 		if refusal = s.WaitForVotedBlocks(ctx); refusal == nil {
 			caller, refusal = s.findReader(s.Machine.Directory(), token)
+		} else if loading := prover.CheckLoaded(s.Machine.Directory()); loading != nil {
+			refusal = bulwarkv1.NewRefusal(refusal.GetReason(), "%s; %s", loading.GetMessage(), refusal.GetMessage())
 		}
 	}
 	if refusal != nil {
