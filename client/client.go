@@ -71,7 +71,8 @@ type Options struct {
 	// Site is the site to try first. By default it is the first that answers.
 	Site string
 	// Members restricts the client to these members. If they are fewer than
-	// f + 1, a refusal or a membership counts when all of them agree.
+	// f + 1, a refusal or a membership counts when all of them agree. If they are fewer
+	// than a quorum, an answer that could be out of date is an unknown outcome; see ErrTooFewMembers.
 	Members []certificate.MemberID
 	// Dial opens a connection to a member's API. The client adds TLS.
 	Dial func(context.Context, certificate.Member) (net.Conn, error)

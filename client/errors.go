@@ -38,7 +38,7 @@ const maxMessageLength = 400
 type UnknownOutcomeError struct {
 	// ID is zero unless a request was submitted.
 	ID certificate.RequestID
-	// Cause is the error of the context, ErrUnrefusedCopy or ErrFutureID.
+	// Cause is the error of the context, ErrUnrefusedCopy, ErrFutureID or ErrTooFewMembers.
 	Cause error
 	// Hint is the last failure of a member, or nil. It is not verified.
 	Hint error

@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -30,10 +29,10 @@ func TestClientOfFewerMembersThanAQuorumReportsNoCertifiedRequestAsMissing(t *te
 		require.Value(council.Connect(client.Options{}).Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID))
 
 		subset := council.Connect(client.Options{Members: []certificate.MemberID{0, 1}})
-		var wrongAnswer error
-		if _, err := subset.Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID); errors.Is(err, client.ErrNotFound) {
-			wrongAnswer = fmt.Errorf("a certified request is reported as missing: %w", err)
+		if _, err := subset.Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID); errors.Is(err, client.ErrNotFound) || !errors.Is(err, client.ErrTooFewMembers) {
+			t.Errorf("got the error %v, expected ErrTooFewMembers", err)
 		}
-		require.ExpectFailure(t, "reported as missing", wrongAnswer)
+		council.Members[1].SetFault(apitest.Fault{})
+		require.Value(subset.Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID))
 	})
 }

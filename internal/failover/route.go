@@ -108,10 +108,10 @@ func (r *Router) countRequiredClaims(call *Call) int {
 	return r.countRequiredMembers(call.agreedClaim.NeedsQuorum() || call.plan.ExpectsAbsence && call.agreedCount == 0)
 }
 
-// countRequiredMembers falls back to CountRequiredAgreement if Config.Members has no quorum.
+// countRequiredMembers can exceed the length of Config.Members, since fewer than a quorum can all be out of date.
 func (r *Router) countRequiredMembers(needsQuorum bool) int {
-	if quorumSize := r.membership.QuorumSize(); needsQuorum && len(r.endpoints) >= quorumSize {
-		return quorumSize
+	if needsQuorum {
+		return r.membership.QuorumSize()
 	}
 	return r.CountRequiredAgreement()
 }
