@@ -49,7 +49,7 @@ The lab's policy and the example have no test that gets a guard. Both versions g
 
 ## Limits
 
-Two strings that a device reads alike, such as `"all"` and `"ALL"`, still differ for the policy. No rule about types can know that.
+Two strings that a device reads alike, such as `"all"` and `"every"`, still differ for the policy. No rule can know that, except [for their case](bugs/decisions/string-case-evades-forbid.md).
 The lab's oracle uses plain Cedar, so it accepts a `policy_error` if each policy that it names fails there, or compares a context value of that request with another type.
 
 **Tests.** `TestValueOfAnotherTypeEvadesNoRestriction`, `TestValueOfAnotherTypeIsDecidedAsBeforeWhereItEvadesNothing`, `TestTypeGuardsOnlyAddErrors` and `TestStringEvadesAForbidOnAnIntegerOnlyBeforeRules5`.

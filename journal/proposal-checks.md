@@ -25,7 +25,7 @@ A program that used `Sign` and `SubmitSigned`, or the JSON API, skipped that che
 | Check | Covers | Gap |
 |---|---|---|
 | A rule of version 5, with a limit of work | Inherited attributes, which need no guess. It holds against faulty members, and against a change of an ancestor during the review. The denial is certified. | It stops after 5 ms of estimated work, which is 500 to 700 resources of three segments. An import usually repeats its mistake in every row. |
-| The whole check at admission, beside the consensus goroutine | Everything that the commands check, in a registry of any size | A faulty member can skip it, so the answer is `NOT_READY`, and the client waits for its timeout. |
+| The whole check at admission, beside the consensus goroutine | Everything that the commands check, in a registry of any size | The answer is `NOT_READY`, and the client waits for its timeout. A faulty member could skip it until the members [logged it](logged-proposal-checks.md). |
 
 Members had no way to tell a mistake from an intention. Two kinds of change now say so, and the reviewer signs them with the rest. A flag in the request was rejected, because released programs could then not list the pending requests.
 Requiring a mark of "checked" was rejected too, since it would stop every harmless proposal of a released client.

@@ -7,6 +7,7 @@ A model that tested the release found it. With a policy that leases only breaker
 **Fix.** A fleet only possibly ends an operation. For the unexpired rows that depend on a fleet, the report builds the state at the end of its source once, and asks it as `get` does.
 That costs a replay from the last snapshot. Denying mixed fleets in new rules would not have corrected existing entries.
 
-**Left.** `--resource` still lists such a fleet if it names an ancestor on which it had no operation. The expected failure is `TestSearchOmitsAFleetWithoutAnOperationOnTheAncestor`.
+`--resource` also listed such a fleet if it named an ancestor on which it had no operation. A fleet with one permit has its operation everywhere. For any other, the search builds
+one past state for each policy, and decides by the scopes of the permits. Only if a condition reads the resource does it build the state before that very entry. The console's text search still lists the fleet.
 
-**Test.** `TestReportAppliesAFleetsOperationOnlyWhereThePolicyDoes`.
+**Tests.** `TestReportAppliesAFleetsOperationOnlyWhereThePolicyDoes` and `TestSearchOmitsAFleetWithoutAnOperationOnTheAncestor`.

@@ -6,6 +6,16 @@
 
 **Cause.** Both flags are optional in the documented command line, and scripts rely on exit code 0 for that form to check a certificate that they have just received.
 
-**Options.** Any fix changes the exit code of exactly that command line. Requiring the flags, or a new `--any-action`, breaks the harmless scripts along with the harmful ones, and `verify` is one of the three commands that every release has kept working. Deciding by whether the output is a terminal would give one script two meanings. The form stays until a release may break it.
+**Why no fix is possible.** The command-line contract is `verify --council F [--action A] [--resource R] CERT`, with exit code 0 for an approval, and 1 for one that is expired or for another action or resource.
+Without a flag there is no other action, so the contract requires 0, and no promise says otherwise. The answer is also true: the command prints the action and the resource that it has verified.
+Only the caller knows which action it is about to take, so no check can replace the flag.
+
+| Option | Why not |
+|---|---|
+| Require the flags, or a new `--any-action` | It changes the exit code of the contract's own command line, which scripts use to check a certificate that they have just received. |
+| Decide by whether the output is a terminal | One script would have two meanings. |
+| Require the flags only for a certificate of another principal, or an old one | `verify` has no key, and the wrong approval can be new and one's own. |
+
+`exec` accepts parameters that its command ignores for the same reason: it cannot see which variables a program reads, and refusing every parameter without an `--expect` would stop each script that reads them. `--no-other-parameters` is that refusal.
 
 **Tests.** `TestVerifyWithoutAnActionAcceptsNoApproval`, an expected failure.

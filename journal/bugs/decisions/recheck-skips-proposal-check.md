@@ -5,6 +5,6 @@ A model that tested the next release found it. A policy was approved during its 
 **Cause.** Members check a proposal when they admit an approval, and a recheck has no admission.
 
 **Fix.** From rules version 6, such a proposal waits for another approval. My first rule applied after any change of the registry, and kept a lower threshold from completing two unrelated proposals. It now needs a change of another part.
-Faulty members can still skip the check at admission. It takes seconds in a large registry, so it cannot be a rule that every member runs for a block. `TestProposalThatDisablesARestrictionIsDeniedWithoutAnAdmission` is an expected failure.
+Faulty members could still skip the check at admission, until the members [logged it](../../logged-proposal-checks.md).
 
 **Test.** `TestProposalWaitsForAnotherApprovalOnceItsCheckIsOutdated`.

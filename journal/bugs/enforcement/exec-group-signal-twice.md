@@ -14,4 +14,15 @@ A first draft let the signal end the shell, and so missed the second of two simu
 
 **Cost.** One more process, and forwarding takes 100 ms. Without `/bin/sh`, every signal is forwarded as before.
 
+**Open.** A signal that arrives while the command starts is forwarded at once, because it may have reached the group before the command joined it. If `exec` is not scheduled until the command has installed its handlers, the command gets it twice.
+No process can observe whether a signal preceded a fork, so an exact fix needs a gate between the fork and the command:
+
+| Gate | Why not |
+|---|---|
+| `/bin/sh -c 'read; exec "$@"'` | The shell changes the environment, and hides the error of a failed start. |
+| A second `bulwark` process, at about 8 ms | The Go runtime handles signals on other threads, so one that arrives during its `execve` is lost. That is worse than a repeat. |
+| A stop at `execve` under `ptrace` | It disables set-user-ID commands such as `sudo`. |
+
+`TestGroupSignalDuringTheStartReachesTheCommandOnce` is the expected failure.
+
 **Test.** `TestExecDoesNotRepeatProcessGroupSignal` and `TestExecDoesNotRepeatSimultaneousProcessGroupSignals` in `test/enforcement`.

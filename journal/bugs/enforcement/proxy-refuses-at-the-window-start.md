@@ -8,6 +8,6 @@
 
 **Fix.** From 3 s before the start, the proxy leaves that denial to the redemption, which uses nothing if it is denied. A dry run at each member's own time was rejected, because a quorum must give the same answer.
 
-**Limits.** The same second of 403 remains after a lease or a freeze has expired. The approval stays unused.
+The same second of 403 followed the expiry of a lease or a freeze. The proxy now repeats a dry run that is denied as `lease_held` or `forbidden` after the next block, so such a 403 takes up to a second on a quiet council.
 
-**Tests.** `TestProxyReadsTheBodyFromTheStartOfTheUseWindow`.
+**Tests.** `TestProxyReadsTheBodyFromTheStartOfTheUseWindow` and `TestProxyReadsTheBodyFromTheEndOfALease`.

@@ -8,6 +8,10 @@
 
 **Fix.** `Verifier.Verify` applies it to a council from `LoadCouncil`, and reads the files again once it is reached, so a running program follows `council update`. The TypeScript verifier has the same limit, with `--max-pin-age` and `--membership`. A certificate's own transitions renew nothing, since retired keys could date them.
 
-**Limits.** A council from `ParseCouncil` has no file beside which a confirmation could be. Dating it by its membership's start would stop every such program after 30 days with no way to renew it, so its caller checks the age.
+A council from `ParseCouncil` has no file beside which a confirmation could be, and at first had no limit. It is now dated by the start of its membership, as package `client` dates it. Such a program fails after 30 days
+with an error that names `LoadCouncil` and `NoMaxPinAge`.
+
+**Limits.** A confirmation that a fast clock has written lasts longer by that clock's error, once the clock is corrected. Dating it by the members' clocks would make a device whose clock stays fast permanently stale,
+and a reader cannot tell the two apart. A clock that is set back prolongs a pin in the same way, so the limit is only as good as the local clock.
 
 **Tests.** `TestVerifierRefusesACouncilFileThatIsNotConfirmed`, and "age of the council file" in the TypeScript verifier.
