@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -56,5 +57,20 @@ func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
 		require.Value(pinfile.Store(path, rotated, time.Now()))
 		checkVerification(retired, certificate.ErrSupersededMembership)
 		checkVerification(latest, nil)
+	})
+}
+
+func TestConfirmationFromAFastClockLastsNoLongerThanTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		council := chaintest.New(t, 4, []byte("genesis")).Council
+		time.Sleep(time.Until(council.Genesis().Time.Time()))
+		path := filepath.Join(t.TempDir(), "council.json")
+		require.Value(pinfile.Store(path, council, time.Now().Add(20*24*time.Hour)))
+		time.Sleep(certificate.DefaultMaxPinAge + time.Hour)
+		var wrongAnswer error
+		if certificate.NewVerifier(require.Value(certificate.LoadCouncil(path))).CheckPinAge() == nil {
+			wrongAnswer = errors.New("the pin is accepted after its limit")
+		}
+		require.ExpectFailure(t, "accepted after its limit", wrongAnswer)
 	})
 }

@@ -211,7 +211,7 @@ func (d *Directory) ListUnacknowledged(startIndex uint64) (uses []BreakGlassUse)
 	return uses
 }
 
-// CanReadBreakGlassUse reports whether entry needs an acknowledgment, and principal is an administrator, or could have reviewed it.
+// CanReadBreakGlassUse reports whether entry needs an acknowledgment, and principal is an administrator, could have reviewed it, or can acknowledge it.
 func (d *Directory) CanReadBreakGlassUse(principal *Principal, entry *certificate.Entry) bool {
 	term := entry.Decision.Acknowledgment
 	if term == nil {
@@ -221,6 +221,11 @@ func (d *Directory) CanReadBreakGlassUse(principal *Principal, entry *certificat
 		return true
 	}
 	_, isKnown := d.FindPrincipal(entry.Request.Principal)
-	return isKnown && slices.ContainsFunc(term.Roles, principal.HasRole) &&
-		d.hasKeyForReviewRules(principal, &Pending{Request: entry.Request, input: &Input{request: *entry.Request}})
+	if !isKnown || !slices.ContainsFunc(term.Roles, principal.HasRole) {
+		return false
+	}
+	use := &Pending{Request: entry.Request, input: &Input{request: *entry.Request}}
+	return d.hasKeyForReviewRules(principal, use) || entry.Request.IsFleet() && principal.hasKeyForReview(func(review Review) bool {
+		return d.evaluateAcknowledgment(principal, use.withReview(review)).IsAllowed
+	})
 }

@@ -130,6 +130,11 @@ func TestLargeFleetIsAcknowledgedByAPrincipalToWhomNoCostlyForbidApplies(t *test
 		const policyError = certificate.ReasonPolicyError
 		for _, acknowledger := range []string{"admin-0", "boss"} {
 			used := h.submit("dee", markBreakGlass(newFleet("push", units...)), certificate.ReasonBreakGlass)
+			directory := h.leader.Directory()
+			reviewer, _ := directory.FindPrincipal("boss")
+			if actual := directory.CanReadBreakGlassUse(reviewer, used.Entry); actual != (directory.Rules() >= certificate.Rules6) {
+				h.t.Fatalf("under rules version %d, a waived reviewer can read the use: %t", directory.Rules(), actual)
+			}
 			h.submit("maintainer", newAcknowledgment(used), policyError)
 			h.submit("admin-1", newAcknowledgment(used), choose(policyError, certificate.ReasonForbidden))
 			h.submit(acknowledger, newAcknowledgment(used), choose(policyError, permitted))

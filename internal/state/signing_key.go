@@ -157,8 +157,14 @@ func (p *Principal) listDistinctKeys() (distinct []*Key) {
 
 // hasKeyForReviewRules reports whether principal has a key whose approval of pending would pass the forbids on reviews.
 func (d *Directory) hasKeyForReviewRules(principal *Principal, pending *Pending) bool {
-	return !d.hasReviewRules(pending) || slices.ContainsFunc(principal.listDistinctKeys(), func(key *Key) bool {
-		review := Review{Principal: principal.Name, KeyID: key.ID, Approve: true, IsUserVerified: key.PublicKey.NeedsAssertion()}
+	return !d.hasReviewRules(pending) || principal.hasKeyForReview(func(review Review) bool {
 		return d.passesReviewRules(principal, pending.withReview(review))
+	})
+}
+
+// hasKeyForReview reports whether isAllowed accepts an approval with some key of p.
+func (p *Principal) hasKeyForReview(isAllowed func(Review) bool) bool {
+	return slices.ContainsFunc(p.listDistinctKeys(), func(key *Key) bool {
+		return isAllowed(Review{Principal: p.Name, KeyID: key.ID, Approve: true, IsUserVerified: key.PublicKey.NeedsAssertion()})
 	})
 }

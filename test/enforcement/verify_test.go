@@ -21,3 +21,12 @@ func TestVerifyWithoutAnActionAcceptsNoApproval(t *testing.T) {
 	}
 	require.ExpectFailure(t, "any action", wrongAnswer)
 }
+
+func TestExecRefusesAParameterThatItsCommandIgnores(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	var wrongAnswer error
+	if c.newExecCommand(c.approvePumpStart(`{"mode": "test"}`), "--", "true").Run() == nil {
+		wrongAnswer = errors.New("exec runs a command that ignores the approved mode")
+	}
+	require.ExpectFailure(t, "ignores the approved mode", wrongAnswer)
+}

@@ -5,6 +5,6 @@ A model that tested the release found it. Four forbids on reviews cost too much 
 **Cause.** Break-glass leaves no room for those forbids, and the charge for such a fleet is already the highest.
 
 **Fix.** From rules version 6, the resources are then grouped again, without the forbids that cannot apply to the signer. My first fix evaluated only the first resource for an administrator or an auditor, and a model that tested it showed that this skipped a satisfied forbid.
-Denying the use instead would fail in an emergency. The waived reviewers still cannot read such a use, and nobody can acknowledge it if a costly forbid may apply to everyone.
+Denying the use instead would fail in an emergency. A waived reviewer who can acknowledge such a use can also read it. Nobody can acknowledge it if a costly forbid may apply to everyone, for which `TestLargeFleetIsAcknowledgedIfCostlyForbidsApplyToEveryone` is the expected failure.
 
 **Test.** `TestLargeFleetIsAcknowledgedByAPrincipalToWhomNoCostlyForbidApplies`.

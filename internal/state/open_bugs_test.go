@@ -1,0 +1,53 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// checkReason returns an error unless request gets the reason expected.
+func (h *harness) checkReason(principal string, request certificate.Request, expected certificate.Reason) error {
+	if actual := h.commit(blockInterval, h.sign(principal, request))[0].Decision.Reason; actual != expected {
+		return fmt.Errorf("the reason is %s, expected %s", actual, expected)
+	}
+	return nil
+}
+
+func TestLeaseEndsByTheWallClocksAfterASuspensionOfAllHosts(t *testing.T) {
+	h := newHarness(t, setPolicy(periodPolicy+`@lease("acquire") @validity("10m") permit (principal, action == Action::"lease.acquire", resource);`))
+	h.submit("bob", newAction("lease.acquire", gate), permitted)
+	h.logTimeLag(4, time.Hour)
+	require.ExpectFailure(t, "the reason is lease_held", h.checkReason("ann", newAction("open", gate), permitted))
+}
+
+func TestLaterWindowKeepsItsLengthDuringATimeLag(t *testing.T) {
+	h := newHarness(t, setPolicy(periodPolicy))
+	h.logTimeLag(3, 30*time.Minute)
+	request := newDelayedAction("open", h.now().Add(2*time.Hour))
+	request.ValiditySeconds = 30 * 60
+	require.ExpectFailure(t, "the reason is policy_error", h.checkReason("ann", request, permitted))
+}
+
+func TestLargeFleetIsAcknowledgedIfCostlyForbidsApplyToEveryone(t *testing.T) {
+	forbid := `forbid (principal, action == Action::"approval.review", resource) when { resource.path == (if principal has maintains then principal.maintains else "") };`
+	h := newHarness(t, setPolicy(acknowledgmentPolicy+strings.Repeat(forbid, 6)))
+	used := h.submit("dee", markBreakGlass(newFleet("push", listUnits(2000)...)), certificate.ReasonBreakGlass)
+	require.ExpectFailure(t, "the reason is policy_error", h.checkReason("admin-0", newAcknowledgment(used), permitted))
+}
+
+// The right spelling, breaker.open, is in no policy.
+func TestForbidOnAMisspelledActionIsNotInstalled(t *testing.T) {
+	const permit = `permit (principal, action in Action::"breaker", resource);`
+	h := newHarness(t, setPolicy(permit))
+	var err error
+	if h.checkAtAdmission(h.sign("admin-0", newGovernanceRequest(setPolicy(permit+`forbid (principal, action == Action::"breaker.opn", resource);`)))) == nil {
+		err = errors.New("the check passes")
+	}
+	require.ExpectFailure(t, "the check passes", err)
+}
