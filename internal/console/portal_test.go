@@ -266,8 +266,8 @@ func TestSuspensionOfTheLastViewerDoesNotShowToOthers(t *testing.T) {
 		second.signIn()
 		second.call("/api/overview", nil, http.StatusOK, "")
 		time.Sleep(2*pollInterval + pollInterval/2)
-		council.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: "eng-0000", Keys: []certificate.PrincipalKey{first.passkey.Key}})
 		first.call("/api/overview", nil, http.StatusOK, "")
+		council.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: "eng-0000", Keys: []certificate.PrincipalKey{first.passkey.Key}}) // before the next poll
 		for range 3 {
 			time.Sleep(pollInterval)
 			second.call("/api/overview", nil, http.StatusOK, `"reader_error":"","member_count":4,"quorum_size":3,"healthy_count":4`)
