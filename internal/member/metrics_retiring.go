@@ -25,15 +25,15 @@ func (m *member) gatherMetrics() ([]*dto.MetricFamily, error) {
 }
 
 // isRemoved reports whether this machine was a member, and the latest membership lacks its ID or has it at another address.
-// A member that only lacks its latest keys is not removed, since it must raise an alert.
+// A member that only lacks its latest keys is not removed, since it must raise an alert. Retired signing keys are erased, so it goes by transport keys.
 func (m *member) isRemoved() bool {
-	council := m.ledger.Council()
+	council, keys := m.ledger.Council(), m.ListPublicKeys()
 	current, isListed := council.Membership().Find(m.self)
-	if isListed && m.keyring.Has(current.SigningKey) {
+	if isListed && slices.Contains(keys, current.TransportKey) {
 		return false
 	}
 	return slices.ContainsFunc(council.ListMemberships(), func(membership *certificate.Membership) bool {
 		earlier, wasListed := membership.Find(m.self)
-		return wasListed && m.keyring.Has(earlier.SigningKey) && (!isListed || earlier.PeerAddress != current.PeerAddress)
+		return wasListed && slices.Contains(keys, earlier.TransportKey) && (!isListed || earlier.PeerAddress != current.PeerAddress)
 	})
 }
