@@ -112,7 +112,7 @@ func CheckVerification(council *certificate.Council, statuses []client.MemberSta
 }
 
 // QualifyRemoval replaces a passed removal check of findings with a warning while retention keeps expired entries.
-// The members verify only from their own starts, and a removed machine that had deleted less may have the only copy of the rest.
+// A removed machine that had deleted less, and was down while the members verified their logs, may have the only copy of those.
 func QualifyRemoval(findings []Finding, retention client.Retention, now time.Time) {
 	isPaused := retention.DayCount == 0 || len(retention.LegalHolds) > 0 || !retention.NoticeEnd.IsZero()
 	// The extra day allows for a clock that is behind the log.

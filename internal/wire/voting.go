@@ -28,7 +28,7 @@ func (m *Votes) read(input *cryptobyte.String) bool {
 // Gossip carries other members' statements that may be half of an equivocation.
 type Gossip struct {
 	Statements []certificate.SignedStatement
-	// IsOverflow marks votes that exceed the limit on gossip. The receiver compares them, and retains none.
+	// IsOverflow marks votes that exceed the limit on gossip. The receiver compares them, and retains only those that contradict a built block.
 	IsOverflow bool
 }
 
