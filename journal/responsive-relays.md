@@ -27,7 +27,7 @@ So bundles saved no message on such hosts, and they are deleted. The last versio
 |---|---|
 | The time of its votes | It omits the network interface and the wait for a core, which are most of a relay's delay. |
 | Each user's own round trips to the candidates | Users disagree, and each further relay costs every member a copy of each vote. |
-| Its own round trips to a quorum, above their minimum | Chosen. Heartbeats give 300 samples a second, and every member of a site sees the same figure. |
+| Its own round trips to half of its peers, above their minimum | Chosen. Heartbeats give 300 samples a second, and every member of a site sees the same figure. |
 
 A Byzantine member can report a false figure and become its site's relay. The attacker could already choose the lowest IDs, so no bound changes. Two such members could have taken turns to restart their users' timers, so those now outlast a change of relay.
 

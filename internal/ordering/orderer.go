@@ -115,10 +115,13 @@ type Orderer struct {
 	commitLatency time.Duration
 	busyUntil     time.Duration
 	nextForwardAt time.Duration
-	progress      progressState
-	jobs          jobState
-	overdue       overdueQueue
-	failure       error
+	// peakOriginCount is the highest recent result of countActiveOrigins.
+	peakOriginCount   int
+	peakOriginCountAt time.Duration
+	progress          progressState
+	jobs              jobState
+	overdue           overdueQueue
+	failure           error
 }
 
 // viewState is all that ends with a view.

@@ -3,6 +3,9 @@ package peers
 import (
 	"slices"
 	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // A heartbeat waits in the same queues as a vote or a cut: for a core, the network interface and the consensus
@@ -12,9 +15,21 @@ const (
 	excessSampleCount = 8
 	// maxExcessRoundTrip caps one sample, so that a single pause is soon forgotten.
 	maxExcessRoundTrip = 50 * time.Millisecond
+	// A member is unresponsive once its response delay has exceeded twice that of a quorum by unresponsiveMargin for unresponsivePeriod.
+	unresponsiveMargin = 4 * time.Millisecond
+	unresponsivePeriod = ProvenPeriod / 2
 )
 
-// GetResponseDelay returns the mean excess of this member's round trips to the quorum for which that is lowest.
+// responsiveness is the state of updateResponsiveness.
+type responsiveness struct {
+	// usualAt is when this member's response delay was last about as low as a quorum's.
+	usualAt time.Duration
+	leader  certificate.MemberID
+	// holdDown follows each handover from a slow leader, since the leader's own work may make every successor as slow.
+	holdDown HoldDown
+}
+
+// GetResponseDelay returns the mean excess of this member's round trips to the half of its peers for which that is lowest.
 // Byzantine members are too few to raise it above the highest excess of a round trip to an honest one.
 func (t *Tracker) GetResponseDelay() time.Duration { return t.responseDelay }
 
@@ -24,7 +39,7 @@ func (t *Tracker) updateResponseDelay() {
 	for peer := range t.LivePeers {
 		excesses = append(excesses, peer.excessRoundTrip)
 	}
-	peerCount := t.core.Membership().QuorumSize() - 1
+	peerCount := len(t.core.Membership().Members()) / 2
 	if len(excesses) < peerCount {
 		return
 	}
@@ -34,4 +49,24 @@ func (t *Tracker) updateResponseDelay() {
 		sum += excess
 	}
 	t.responseDelay = sum / time.Duration(peerCount)
+}
+
+// updateResponsiveness reports that this member is too unresponsive to lead. Without a WAN, members often share their cores, and none is.
+func (t *Tracker) updateResponsiveness() (isUnresponsive bool) {
+	state, isSlow := &t.responsiveness, t.availability == wire.AvailabilitySlow
+	if leader := t.core.Leader(); leader != state.leader {
+		if state.leader == t.self && isSlow || t.GetPeer(state.leader).Heartbeat.Availability == wire.AvailabilitySlow {
+			state.holdDown.RecordFailure(t.now)
+		}
+		state.leader = leader
+	}
+	margin := unresponsiveMargin
+	if isSlow {
+		margin /= 4 // or a quiet moment would bring the leader back
+	}
+	fasterCount := t.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.ResponseDelay < (t.responseDelay-margin)/2 })
+	if fasterCount+1 < t.core.Membership().QuorumSize() || t.measured.IsSingleSite || state.leader == t.self && !state.holdDown.IsOver(t.now) {
+		state.usualAt = t.now
+	}
+	return t.now-state.usualAt > unresponsivePeriod
 }
