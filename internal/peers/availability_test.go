@@ -101,8 +101,8 @@ func TestMemberIsUnresponsiveOnlyComparedWithAQuorum(t *testing.T) {
 		slowPeerCount int
 		expected      wire.Availability
 	}{
-		"a quorum is faster": {2 * unresponsivePeriod, 2, wire.AvailabilitySlow},
-		"fewer are faster":   {2 * unresponsivePeriod, 3, wire.AvailabilityAvailable},
+		"a quorum is faster": {3 * unresponsivePeriod, 2, wire.AvailabilitySlow},
+		"fewer are faster":   {3 * unresponsivePeriod, 3, wire.AvailabilityAvailable},
 		"only briefly":       {unresponsivePeriod, 0, wire.AvailabilityAvailable},
 	} {
 		t.Run(name, func(t *testing.T) {

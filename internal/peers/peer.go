@@ -98,7 +98,7 @@ func (p *Peer) observeRoundTrip(now, sample time.Duration) {
 		p.usualRoundTripAt = now
 	}
 	p.minRoundTrip = min(sample, p.minRoundTrip+p.minRoundTrip/128+time.Microsecond)
-	p.excessRoundTrip += (min(sample-p.minRoundTrip, maxExcessRoundTrip) - p.excessRoundTrip) / excessSampleCount
+	p.observeExcess(sample, now-p.HeardAt)
 	p.roundTrips[p.roundTripCount%len(p.roundTrips)] = sample
 	p.roundTripCount++
 }

@@ -11,8 +11,8 @@ import (
 // A heartbeat waits in the same queues as a vote or a cut: for a core, the network interface and the consensus
 // goroutine. So the excess of a member's round trips over their minimum shows how fast it would relay or lead.
 const (
-	// excessSampleCount is the length of the moving average, which is 0.8 s of heartbeats.
-	excessSampleCount = 8
+	// excessPeriod is the time constant of the moving average. It is no count of samples, since idle members send fewer heartbeats.
+	excessPeriod = 700 * time.Millisecond
 	// maxExcessRoundTrip caps one sample, so that a single pause is soon forgotten.
 	maxExcessRoundTrip = 50 * time.Millisecond
 	// A member is unresponsive once its response delay has exceeded twice that of a quorum by unresponsiveMargin for unresponsivePeriod.
@@ -27,6 +27,12 @@ type responsiveness struct {
 	leader  certificate.MemberID
 	// holdDown follows each handover from a slow leader, since the leader's own work may make every successor as slow.
 	holdDown HoldDown
+}
+
+// observeExcess adds a round trip that has come elapsed after the previous one.
+func (p *Peer) observeExcess(sample, elapsed time.Duration) {
+	elapsed = min(elapsed, IdleHeartbeatInterval)
+	p.excessRoundTrip += (min(sample-p.minRoundTrip, maxExcessRoundTrip) - p.excessRoundTrip) * elapsed / (elapsed + excessPeriod)
 }
 
 // GetResponseDelay returns the mean excess of this member's round trips to the half of its peers for which that is lowest.

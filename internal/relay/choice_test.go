@@ -37,7 +37,7 @@ func TestSlowRelayUsesAFasterMember(t *testing.T) {
 	h.runFor(peers.TickInterval)
 	h.requireRoute(wire.Route{})
 	h.roundTrip += 10 * time.Millisecond
-	h.runFor(100 * time.Millisecond)
+	h.runFor(400 * time.Millisecond)
 	h.requireRoute(useRelay(5))
 }
 
@@ -71,8 +71,8 @@ func TestSlowMemberWaitsLongerForItsRelay(t *testing.T) {
 	h := startHarness(t, 5)
 	h.runFor(time.Second)
 	h.roundTrip += 30 * time.Millisecond
-	h.runFor(200 * time.Millisecond)
+	h.runFor(500 * time.Millisecond)
 	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 1))
-	h.runFor(h.getMeasurements().Reply + 2*peers.TickInterval)
+	h.runFor(h.getMeasurements().Reply + peers.TickInterval)
 	h.requireRoute(useRelay(1))
 }
