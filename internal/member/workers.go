@@ -73,7 +73,7 @@ func (m *member) preverifyBlock(block *certificate.Block) {
 func (m *member) runJob(job *ordering.Job, runningCount *atomic.Int32) {
 	startedAt := time.Now()
 	// One core stays free for the consensus goroutine.
-	job.RunInParallel(m.ledger.Machine, (runtime.GOMAXPROCS(0)-1)/int(runningCount.Add(1)))
+	job.RunInParallel(m.ledger.Machine, (runtime.GOMAXPROCS(0)-1)/int(runningCount.Add(1)), runTasks)
 	runningCount.Add(-1)
 	m.reportResult(time.Since(startedAt), func(r *replica.Replica, now clock.Reading) { r.FinishJob(now, job) })
 }

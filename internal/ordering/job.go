@@ -60,10 +60,10 @@ func (j *Job) GetWork() *state.Verification { return &j.work }
 func (j *Job) GetStartTime() time.Duration { return j.startedAt }
 
 // Run does the work on the caller's goroutine. It is safe to call on any goroutine, once.
-func (j *Job) Run(machine *state.Machine) { j.RunInParallel(machine, 1) }
+func (j *Job) Run(machine *state.Machine) { j.RunInParallel(machine, 1, runTasksInOrder) }
 
 // RunInParallel is Run with up to threadCount - 1 further goroutines, if the job is large.
-func (j *Job) RunInParallel(machine *state.Machine, threadCount int) {
+func (j *Job) RunInParallel(machine *state.Machine, threadCount int, runTasks TaskRunner) {
 	if j.Check != nil {
 		j.Check.Run(machine)
 		return
@@ -85,7 +85,7 @@ func (j *Job) RunInParallel(machine *state.Machine, threadCount int) {
 			group.workIndex, j.work.Groups = len(j.work.Groups), append(j.work.Groups, inputs)
 		}
 	}
-	verifyInParallel(machine, &j.work, threadCount)
+	verifyInParallel(machine, &j.work, threadCount, runTasks)
 }
 
 // jobState counts the jobs in flight, which may be of earlier views.

@@ -2,8 +2,6 @@ package ordering
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/internal/state"
 )
@@ -11,23 +9,13 @@ import (
 // minThreadInputCount is the number of inputs that are worth another thread's wake-up, and the higher cost of a signature in a smaller batch.
 const minThreadInputCount = 64
 
-// runTasks calls task for each index below taskCount, on the caller's goroutine and up to threadCount - 1 others.
-// It does not wait for a goroutine that has yet to take a task, so a busy machine adds no delay.
-func runTasks(taskCount, threadCount int, task func(index int)) {
-	var nextIndex atomic.Int64
-	var unfinished sync.WaitGroup
-	unfinished.Add(taskCount)
-	takeTasks := func() {
-		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			task(index)
-			unfinished.Done()
-		}
+// TaskRunner calls task for each index below taskCount, on the caller's goroutine and up to threadCount - 1 others, and waits for those calls.
+type TaskRunner func(taskCount, threadCount int, task func(index int))
+
+func runTasksInOrder(taskCount, _ int, task func(index int)) {
+	for index := range taskCount {
+		task(index)
 	}
-	for range min(threadCount, taskCount) - 1 {
-		go takeTasks()
-	}
-	takeTasks()
-	unfinished.Wait()
 }
 
 func countInputs(work *state.Verification) (count int) {
@@ -52,7 +40,7 @@ func splitVerification(work *state.Verification, partCount int) []state.Verifica
 }
 
 // verifyInParallel is Machine.Verify on up to threadCount threads.
-func verifyInParallel(machine *state.Machine, work *state.Verification, threadCount int) {
+func verifyInParallel(machine *state.Machine, work *state.Verification, threadCount int, runTasks TaskRunner) {
 	threadCount = min(threadCount, countInputs(work)/minThreadInputCount)
 	if threadCount < 2 {
 		machine.Verify(work)

@@ -3,11 +3,20 @@ package ordering
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
+
+func runTasksConcurrently(taskCount, _ int, task func(index int)) {
+	var group sync.WaitGroup
+	for index := range taskCount {
+		group.Go(func() { task(index) })
+	}
+	group.Wait()
+}
 
 func TestParallelJobVerifiesEachInputAndFindsTheForgedGroup(t *testing.T) {
 	const forgedGroup = 2
@@ -24,7 +33,7 @@ func TestParallelJobVerifiesEachInputAndFindsTheForgedGroup(t *testing.T) {
 				}
 				job.groups, inputCount = append(job.groups, jobGroup{inputs: inputs, isEager: true}), inputCount+size
 			}
-			job.RunInParallel(h.config.Machine, threadCount)
+			job.RunInParallel(h.config.Machine, threadCount, runTasksConcurrently)
 			if !slices.Equal(job.work.ForgedGroups, []int{forgedGroup}) || job.work.Cost != inputCount {
 				t.Errorf("the forged groups are %v and the cost is %d, expected [%d] and %d", job.work.ForgedGroups, job.work.Cost, forgedGroup, inputCount)
 			}
