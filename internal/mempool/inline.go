@@ -19,7 +19,7 @@ func (p *Pool) mayInline(now time.Duration, added *item, inlineRate float64) boo
 }
 
 func (p *Pool) addInline(added *item) {
-	added.isInline = true
+	added.isInline, added.wasInline = true, true
 	added.principal.inlineSize += added.size
 	p.unbuiltInlineSize += added.size
 	p.inline = append(p.inline, added)

@@ -102,7 +102,8 @@ func TestInputGoesInlineOnceAndIsBatchedUnlessABlockOrdersIt(t *testing.T) {
 		t.Fatalf("the batch has %d inputs, expected only the one that no block orders", len(batch))
 	}
 
-	require.Equal(t, "the inputs for a new leader", len(h.StartView(false)), 1)
+	require.Equal(t, "the inputs for a new leader", len(h.StartView(false)), 2)
+	require.Equal(t, "the inputs for a third leader", len(h.StartView(false)), 0)
 	require.Equal(t, "the newly batched inputs once the block is orphaned", len(h.takeBatch()), 1)
 	require.Equal(t, "the batches that the new view must name", len(h.ListBatches()), 2)
 	h.commit(inputs...)

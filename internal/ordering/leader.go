@@ -86,8 +86,9 @@ func (o *Orderer) closeInlinePath(origin certificate.MemberID) {
 	o.view.leader.inline = slices.DeleteFunc(o.view.leader.inline, func(group wire.InlineGroup) bool { return group.Origin == origin })
 }
 
-// takeInline gives each origin an equal part of wire.MaxInlineSize, or else its originInlineShare. It drops the rest, which the origins then put in batches.
-func (s *leaderState) takeInline() []wire.InlineGroup {
+// takeInline gives each origin an equal part of wire.MaxInlineSize, or else its originInlineShare.
+// Unless keepsRest, it drops the rest, which the origins then put in batches.
+func (s *leaderState) takeInline(keepsRest bool) []wire.InlineGroup {
 	groups := s.inline
 	s.inline = nil
 	counts, sizes, totalSize := make([]int, len(groups)), make([]int, len(groups)), 0
@@ -113,6 +114,9 @@ func (s *leaderState) takeInline() []wire.InlineGroup {
 		totalSize += nextSize
 	}
 	for i := range groups {
+		if rest := groups[i].Inputs[counts[i]:]; keepsRest && len(rest) > 0 {
+			s.inline = append(s.inline, wire.InlineGroup{Origin: groups[i].Origin, Inputs: rest})
+		}
 		groups[i].Inputs = groups[i].Inputs[:counts[i]]
 	}
 	return slices.DeleteFunc(groups, func(group wire.InlineGroup) bool { return len(group.Inputs) == 0 })
@@ -194,7 +198,9 @@ func (o *Orderer) listEntries() (entries []wire.Entry) {
 
 func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 	leader := &o.view.leader
-	cut.Inline, cut.InheritedPart = leader.takeInline(), o.config.Machine.GetNextInheritedPart()
+	// The inputs that waited for the previous leader go inline in the first cuts, while their manifests get new QCs.
+	isViewNew := o.now-o.view.startedAt < o.timing.Late/2
+	cut.Inline, cut.InheritedPart = leader.takeInline(isViewNew), o.config.Machine.GetNextInheritedPart()
 	cut.Overdue = o.overdue.take(cut.Height)
 	signature, hasKey := o.host.SignOrdering(cut.Hash())
 	if !hasKey {
