@@ -5,7 +5,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could lose data or mislead
 
-- The members keep and copy held segments before a gap or without their hash tiles, but before their start, where audit commands skip them. This is confirmed.
 - `GetHistory` refuses a decision whose pending entry is deleted, with the rest of its call. A report's backlog is bounded in rows, not in bytes.
 - An import takes `expires_at:string` as an attribute that ends no access, as its type asks. The diff of an administrator's suspension lacks the mark `SUSPENDS admin`.
 - New members have logged no time step, and so lower the council's until they do.
@@ -64,7 +63,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 | Area | Untried |
 |---|---|
 | Scale | Disk faults, archives and snapshot starts with 31 members; a split of 60 s with 31 members at 2,000 requests a second; outages of over 5 minutes with calls that have no timeout |
-| Disks | Lost renames and directory entries; torn sectors; power loss during an eviction or a repair; the loss of both copies of the membership changes on all members |
+| Disks | Lost renames and directory entries; torn sectors; power loss during an eviction or a repair; the loss of both copies of the membership changes on all members with a long log (four members with a short one recovered) |
 | Attacks | A hostile uploader to the archive; forged frames in `damaged*`; removed members that send malformed or slow data; colluders against the table of uses or the recheck; a false `Bulwark-Log-Time` header; a leader that times its delays to the deadline |
 | Membership | The guards beside a link that fails in one direction; a client whose `council.json` is two replacements old while f members are down; a snapshot start during a recheck |
 | Platforms | `exec` and `proxy` on macOS and Windows, with BusyBox, and under systemd; gRPC clients on BoringSSL, which may not offer Ed25519 |

@@ -16,6 +16,7 @@ the verification of a membership. A parent hash or a [search root](lost-segment-
 | Move the start without the Merkle nodes of its tiles | A later deletion needs those of the upper levels, and would never find them. Such a segment stays before the start. |
 
 **What remains.** A retiring machine that is down during the verification is not asked again, since waiting for it would let a dead machine block every later change. `doctor` still warns of that.
+Segments that stay before the start are kept and copied, but audit commands skip them: `TestAuditReadsHeldSegmentsBeforeTheStart` is an expected failure.
 
 With four member processes and 4.6 million entries, three members fetched a deleted segment back from the fourth, one of them across a `kill -9`, and then served a proof and a full replay from the genesis without it.
 
