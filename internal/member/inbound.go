@@ -51,6 +51,9 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 	if cosignature, isCosignature := message.(*wire.Cosignature); isCosignature {
 		m.checkpoints.Receive(from, cosignature.SignedStatement)
 	}
+	if qc, isQC := message.(*wire.ManifestQC); isQC && qc.Origin == from && m.status.Load().Leader == m.self {
+		m.manifestQCs.preverify(m.readers[from].Now(), m.directory.Council.ID(), m.ledger.Machine.Membership(), qc)
+	}
 	var deliverReply event
 	if reply, isReply := message.(*wire.RecoveryReply); isReply {
 		deliverReply = m.newRecoveryEvent(from, reply)
