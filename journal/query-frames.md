@@ -63,7 +63,25 @@ With 31 members and 20 load machines, `steady-light --redeem 0.9` ran once with 
 
 The latency of single runs shows nothing, because the hosts varied more.
 
+## Two smaller questions
+
+**Reviewed decisions.** `Wait` asks f + 1 members, and each read and verified the frame of the pending entry before it found the decision. At 6,000 actions a second that was 3.1% of a follower, and 0.8% at 2,000.
+A member now looks for the decision in its frames in memory first. That left 0.3% at 2,000; the higher rate was not profiled again.
+
+**The heap.** I expected rarer collections, and huge pages against the cold caches, to be worth about 10% together. One run with 31 members gave each a variant by its ID (`experiments/heap-variants.patch`). These are the medians of seven or eight members.
+
+| Variant | CPU time, s | Collection and assists, % | Resident memory, MiB |
+|---|---|---|---|
+| None | 16.2 | 3.8 | 446 |
+| Huge pages, by `madvise` | 17.4 | 4.1 | 492 |
+| 200 MiB more headroom | 16.2 | 1.9 | 640 |
+| Both | 18.4 | 1.6 | 704 |
+
+Huge pages showed no gain, though the members' hosts differ by more than that could be. The headroom saves 2% for 200 MiB. Members with 1,570 connections already have 820 MB resident, and the lab's bound in an overload is 1 GiB. Neither was kept.
+
 ## What remains
+
+A load machine's profile has 3.2 ms for a call. QCs are 40% of it, at about 0.6 ms each, of which three quarters is the library's multiplication. The queries' goroutines are 17%, and the scheduler 13%.
 
 A query still costs a member about 75 µs, of which 30 are system calls. The handler alone takes 16 µs, because a member wakes for each query with cold caches.
 Queries are 5.8% of a follower, and the HTTP/2 server about 4% for submissions and reads.
