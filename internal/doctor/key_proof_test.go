@@ -52,5 +52,5 @@ func TestMachineThatListsAKeyWhichItLacksHidesNoRetiringMachine(t *testing.T) {
 	for _, machine := range doctor.FindVerification(chain.Council, statuses).Retiring {
 		retiringIDs = append(retiringIDs, machine.ID)
 	}
-	require.Equal(t, "the retiring members", fmt.Sprint(retiringIDs), fmt.Sprint([]int{faultyID}))
+	require.Equal(t, "the retiring members", fmt.Sprintf("%d", retiringIDs), fmt.Sprintf("[%d]", faultyID))
 }
