@@ -14,7 +14,7 @@ import (
 // handshakeRoundTripCount covers TCP, TLS and the first message of a stream.
 const handshakeRoundTripCount = 3
 
-// memberLink is a client's connection to one member, and a failover.Connection. No partition of the members affects it.
+// memberLink is a client's connection to one member, and a failover.Connection. Of all partitions only a siteCutOff affects it.
 type memberLink struct {
 	client *client
 	route  *failover.Endpoint
@@ -22,6 +22,8 @@ type memberLink struct {
 	// delay is that of one direction.
 	delay  time.Duration
 	stream *clientStream
+	// resumesAt is the time of the retransmission that ends the connection's outage.
+	resumesAt time.Duration
 }
 
 // clientStream is a client's end of a stream, and a failover.Sender.
@@ -38,7 +40,7 @@ type clientStream struct {
 // OpenStream implements failover.Connection.
 func (l *memberLink) OpenStream(route *failover.Stream) failover.Sender {
 	r, s := l.client.run, &clientStream{link: l, route: route}
-	l.stream = s
+	l.stream, l.resumesAt = s, l.findDeliveryTime(initialSYNTimeout)
 	p := l.member.process
 	if p == nil {
 		r.scheduleAfter(2*l.delay, s.fail)
@@ -63,14 +65,14 @@ func (l *memberLink) OpenStream(route *failover.Stream) failover.Sender {
 // exchangeMessages sends the member a message after delay, and calls finish with its answer. A paused member answers when it resumes.
 func (l *memberLink) exchangeMessages(delay time.Duration, finish func(isAnswered bool)) {
 	r := l.client.run
-	r.scheduleAfter(delay+l.delay, func() {
+	r.scheduleAfter(delay+l.getSendDelay(), func() {
 		p := l.member.process
 		if p == nil {
 			r.scheduleAfter(l.delay, func() { finish(false) })
 			return
 		}
 		r.getPort(p).runTask(2*streamMessageCost, func() {
-			r.scheduleAfter(l.delay, func() { l.client.runTask(2*streamMessageCost, func() { finish(true) }) })
+			r.scheduleAfter(l.getSendDelay(), func() { l.client.runTask(2*streamMessageCost, func() { finish(true) }) })
 		})
 	})
 }
@@ -81,10 +83,12 @@ func (l *memberLink) SendPing() {
 	l.exchangeMessages(0, func(isAnswered bool) { c.router.FinishPing(l.route, isAnswered, c.run.getTime()) })
 }
 
-// ReplaceIfSilent implements failover.Connection. Only the end of its member's process silences a simulated connection for good.
+// ReplaceIfSilent implements failover.Connection.
 func (l *memberLink) ReplaceIfSilent(time.Duration) {
 	if s := l.stream; s != nil && s.server != nil && s.server.port.hasEnded() {
 		l.client.run.scheduleAfter(2*l.delay, s.fail)
+	} else if r, connectedAt := l.client.run, l.findDeliveryTime(initialSYNTimeout); s != nil && connectedAt < min(l.resumesAt, r.now+connectTimeout) {
+		r.scheduleAt(connectedAt+4*l.delay, s.fail)
 	}
 }
 
@@ -135,7 +139,7 @@ func (s *clientStream) sendBatch() {
 		r.load.queryCount++
 	}
 	c.runTask(streamMessageCost, func() {
-		r.scheduleAfter(s.link.delay, func() {
+		r.scheduleAfter(s.link.getSendDelay(), func() {
 			if !s.server.port.keepsStreams() {
 				r.scheduleAfter(s.link.delay, s.fail)
 			} else {
@@ -153,7 +157,7 @@ func (s *clientStream) sendBatch() {
 // receiveResponse takes the answers that the member sends now.
 func (s *clientStream) receiveResponse(answers []apiAnswer, report *bulwarkv1.LoadReport) {
 	c, r := s.link.client, s.link.client.run
-	r.scheduleAfter(s.link.delay, func() {
+	r.scheduleAfter(s.link.getSendDelay(), func() {
 		c.runTask(s.measureVerification(answers), func() {
 			if s.isClosed {
 				return

@@ -40,6 +40,7 @@ type honestLoad struct {
 	clients []*client
 	// pinnedClient has only one member.
 	pinnedClient *client
+	cutOff       siteCutOff
 	ports        [maxNodeCount]*apiPort
 	// committedHeight is the highest that any member has committed.
 	committedHeight uint64
