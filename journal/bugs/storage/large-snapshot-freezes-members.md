@@ -10,3 +10,4 @@ A download joins its parts once, and the registry caches its encoding in batches
 Only a restore holds a whole snapshot in memory.
 
 **Test.** `TestSnapshotTasksHoldOnlyASmallPartOfTheState`. For a state of 3.9 MB, the digest allocated 22 MB and the file 26 MB. Each task now allocates under 1.5 MB, whatever the size.
+With four members and a snapshot of 248 MiB every 20 s, the finder's script had no view change in eight periods, against three before, and a longest wait of 73 ms.
