@@ -72,6 +72,7 @@ func (j *Job) RunInParallel(machine *state.Machine, threadCount int, runTasks Ta
 	runTasks(len(j.groups), min(threadCount, j.CountParsed()/minThreadInputCount), func(index int) {
 		j.groups[index].candidates, parsed[index] = state.ParseCandidates(j.groups[index].inputs)
 	})
+	j.forecast.CountNewInputs(parsed)
 	for i := range j.groups {
 		if group := &j.groups[i]; group.isEager {
 			// A selection reaches no obsolete input, and one copy of a request at most.

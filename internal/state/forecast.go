@@ -11,11 +11,27 @@ type Forecast struct {
 
 	charges                map[string]int
 	baseTotal, excessTotal int
+	// newCounts has the number of new inputs of each principal, if HasBacklog.
+	newCounts map[string]int
+}
+
+// CountNewInputs takes all the new inputs, before the first call of HasRoom. A principal with more
+// than one turn of them is probably in the backlog, and the block then takes its older inputs instead.
+func (f *Forecast) CountNewInputs(groups [][]*Input) {
+	if !f.HasBacklog {
+		return
+	}
+	f.newCounts = make(map[string]int, typicalPrincipalCount)
+	for _, group := range groups {
+		for _, input := range group {
+			f.newCounts[input.Principal()]++
+		}
+	}
 }
 
 // HasRoom reports whether the block probably takes input, after those of Add.
 func (f *Forecast) HasRoom(input *Input) bool {
-	if f.baseTotal+f.excessTotal >= MaxBlockCost {
+	if f.baseTotal+f.excessTotal >= MaxBlockCost || f.newCounts[input.Principal()] > baseCharge {
 		return false
 	}
 	return f.charges[input.Principal()] < baseCharge || !f.HasBacklog && f.excessTotal < getExcessLimit(f.baseTotal, 1, baseCharge, 0)

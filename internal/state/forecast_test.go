@@ -20,3 +20,13 @@ func TestForecastIsAboutOneBlockOfAFlood(t *testing.T) {
 		require.Equal(t, "the inputs to verify ahead", count, expectedCount)
 	}
 }
+
+func TestForecastLeavesOutAPrincipalThatAddsToABacklog(t *testing.T) {
+	h := newSelectionHarness(t, 2)
+	busy, light := h.signActions(getUserName(0), baseCharge+1, 0), h.signActions(getUserName(1), baseCharge, 0)
+	for _, hasBacklog := range []bool{false, true} {
+		forecast := Forecast{HasBacklog: hasBacklog}
+		forecast.CountNewInputs([][]*Input{busy[:1], light, busy[1:]})
+		require.Equal(t, "HasRoom for the busy and the light principal", [2]bool{forecast.HasRoom(busy[0]), forecast.HasRoom(light[0])}, [2]bool{!hasBacklog, true})
+	}
+}

@@ -7,6 +7,9 @@
 **Cause.** The estimate of the capacity is a moving average of samples that are taken while commits are slow. The first sample includes time before the flood: 1,432, and then 3,365, 4,911 and 5,350.
 The throttling then ended the congestion, with the average at 3,335, and the target grows by only 5% a second.
 
-**Fix.** The estimate rises to a higher sample at once. The eight runs now commit 2,731 to 3,005 a second, and the other principals' longest wait is 38 to 52 ms against 32 to 50.
+`TestOverloadCausesNoViewChange` failed in 4 of those 8 runs, with samples of 3,240 at a capacity of 4,000. While the backlog grew, each cut's job verified 16 new inputs of each flood, although the block took their older ones.
 
-**Test.** The same. `TestOverloadCausesNoViewChange` remains close to its limit: moved in the same way, it commits 1,786 to 3,105 a second against 1,672 to 2,113 before, and requires 2,000.
+**Fix.** The estimate moves three quarters of the way to a higher sample. With a backlog, a job verifies nothing ahead for a principal with over 16 new inputs.
+In six such runs the two tests now commit 2,685 to 2,826 a second, and 2,210 to 2,528 against 1,672 to 2,113 before. The other principals' longest wait is 42 to 56 ms against 32 to 50.
+
+**Tests.** Those two, and `TestForecastLeavesOutAPrincipalThatAddsToABacklog`.
