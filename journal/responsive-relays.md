@@ -36,3 +36,25 @@ A change of relay used to lose the votes and cuts that were in flight, which cos
 A member that was slow itself used to time out its relay, and then had to read every vote. Its timeout now includes twice its own response delay.
 
 **Not built: two relays for each site.** That hides a relay's sudden stall, but doubles the votes and the copies of each cut. A request also depends on its origin and the leader, so the best of six machines is the smallest part of that risk.
+
+## On real machines
+
+One run of the main job on 31 machines of 4 cores switched between four variants every 2 s, so that all of them met the same hosts. Two members were capped to one core.
+A cell has the median member's mean time from admission to commit in each second of that variant, in milliseconds. Two of the five lowest IDs were on slow hosts.
+
+| | Relays by their lowest ID | Relays by their response delay |
+|---|---|---|
+| A cut every quarter of the commit latency, about 70 a second | 73, 66, 97, 90, 70, 70, 75, 68 | 70, 80, 69, 85, 77, 71, 70 |
+| A cut every sixth, about 96 a second | 82, 89, 89, 79, 85, 74, 72, 73 | 70, 68, 70, 75, 71, 68, 65, 68 |
+
+With the lowest IDs, up to 14 members had dropped their relay and took every vote. With response delays it was at most 7. Healthy members reported 1 to 3 ms, and slow or capped ones 5 to 39.
+More cuts helped only with responsive relays. They gained about 5 ms for 0.04 cores of each member, so the leader now keeps five cuts in flight, which gives the shortest interval at this latency.
+
+## An unresponsive leader
+
+The same figure ends the tenure of a leader on a slow machine, by a [handover](../docs/protocol.md#handover). The leader compares itself with a quorum, so Byzantine reports cannot make it resign.
+The successor is the next member in the order that is not slow. Choosing the fastest would let a Byzantine member lead whenever it likes.
+
+A handover stalls the requests in flight, so the leader must be slow for 1.5 s, and each further handover waits twice as long. That bounds the cost if the leader's own work is what makes it slow.
+
+The average first counted samples. Idle members send an eighth of the heartbeats, so after a slowdown of every link the leader's figure rose first, and it resigned. The average now counts time.

@@ -147,10 +147,16 @@ func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message)
 	case *wire.Blocks:
 		return b.filterBlocks(to, message)
 	case *wire.Heartbeat:
+		content := *message
 		// A bad leader and its accomplices do not help to replace it.
-		if message.TargetView != 0 && b.findFault(faults.MuteLeader, faults.SlowLeader, faults.Censorship) != nil {
-			content := *message
+		if b.findFault(faults.MuteLeader, faults.SlowLeader, faults.Censorship) != nil {
 			content.TargetView = 0
+		}
+		// A bad relay poses as the best relay of its site, however slow its machine is.
+		if b.findFault(faults.DropRelayed, faults.CorruptRelayed, faults.SlowRelayed) != nil {
+			content.Route, content.ResponseDelay = wire.Route{}, 0
+		}
+		if content != *message {
 			b.network.SendUnfiltered(to, &content)
 			return false
 		}

@@ -227,3 +227,16 @@ func TestResponseFaultsAndClockSkew(t *testing.T) {
 		}
 	})
 }
+
+func TestBadRelayPosesAsTheBestRelayOfItsSite(t *testing.T) {
+	var sent []wire.Heartbeat
+	behavior, _ := newBehavior(t, faults.Fault{Kind: faults.DropRelayed}, func(_ certificate.MemberID, message wire.Message) {
+		if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
+			sent = append(sent, *heartbeat)
+		}
+	})
+	isPassed := behavior.FilterOutgoing(2, &wire.Heartbeat{View: 3, Route: wire.Route{HasRelay: true, Relay: 2}, ResponseDelay: time.Second})
+	if isPassed || len(sent) != 1 || sent[0] != (wire.Heartbeat{View: 3}) {
+		t.Errorf("isPassed is %t and the sent heartbeats are %+v, expected false and one without a relay or a response delay", isPassed, sent)
+	}
+}
