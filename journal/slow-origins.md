@@ -45,11 +45,32 @@ These are single runs of `steady-light --redeem 0.9`, on different hosts before 
 | The same: failed requests; failed redemptions | 8; 18 | 0; 0 |
 | 4,000 requests a second: failed requests; failed redemptions | 234; 299 | 21; 6 |
 
-A member changed its lag up to eight times in such a run. The p99 of redemptions had been 10 to 80 ms above that of requests on a healthy load machine, because a device waited for the slowest of eleven confirmations.
+A member changed its lag up to eight times in such a run, often in steps 0.1 to 0.3 s apart, so changes are now a second apart. The p99 of redemptions had been 10 to 80 ms above that of requests on a healthy load machine, because a device waited for the slowest of eleven confirmations.
 It now takes them from its standby members, and the two are within about 10 ms.
 
 **What remains is the load machines.** In the capped run, three of the four at the worst site had a p99 of 145 to 154 ms. The fourth had 490, and started its calls up to 200 ms late.
 All 27 failures at 4,000 a second were on that machine, which then started its calls 0.9 s late, against a timeout of 2 s.
+
+## Calls to another site
+
+On a council that took over 100 ms, a fifth to a half of the calls went to another site. The scenario `slow-council` shows that: it stops every member for 40% of the time, and the typical call takes 150 ms.
+I counted the reason for each such call. Over half were [penalties from a new client's first two calls](bugs/api/new-client-leaves-its-site.md). A fifth were clients that had moved to a site 8 ms away, and stayed because the margin for a move is 10 ms.
+
+| Change | Calls to another site | p99 at the worst site, ms | Queries a call |
+|---|---|---|---|
+| None | 33% | 236 | 1.05 |
+| Not kept: a probe after 1.5 times the usual latency, instead of once that | 33% | 244 | 0.91 |
+| Not kept: a copy's success is judged by the usual latency, instead of the lowest. This has no margin away from the site. | 32% | 232 | 0.95 |
+| **No penalty without a measurement or a report, and no margin away from the site** | 9% | 222 | 1.02 |
+
+Most of the remaining 9% are the 200 ms in which a late call counts against its site. The queries come from calls that pass 200 ms, each of which asks the whole pool. The bound of 220 ms needs them.
+With these changes and the responsive relays, `capped`, `paused` and `noisy` have a p99 of 91, 92 and 141 ms.
+
+## An open lead
+
+The report that ends a stall still has the stall's length as its delay, and the client trusts that for a second. A call that was withheld during the stall then reaches an honest member up to 1.4 s after its start.
+`restart-beside-costly-timed-requests.json` misses its bound that way with the seed 5. Querying again after 200 ms would not be enough, since another call of that run waited 1.1 s for the stall itself.
+Only a copy that needs no report ends both waits.
 
 ## The client's own limit
 

@@ -13,6 +13,8 @@ const (
 	maxReportedLag = 8 * minReportedLag
 	// lagHoldTime is the time for which a reported lag outlasts its cause. Each change costs a message on every stream.
 	lagHoldTime = 5 * time.Second
+	// minLagInterval separates two changes, since a measurement takes about that long to rise.
+	minLagInterval = time.Second
 )
 
 // LagFilter turns a member's measurements of its lag into a value that seldom changes. The zero value reports no lag.
@@ -20,6 +22,7 @@ type LagFilter struct {
 	reported time.Duration
 	// heldUntil is lagHoldTime after the last measurement of over half of reported.
 	heldUntil time.Time
+	changedAt time.Time
 }
 
 // GetLag returns the value for a load report.
@@ -31,12 +34,12 @@ func (f *LagFilter) Update(measured time.Duration, now time.Time) (hasChanged bo
 	for next := minReportedLag; next <= min(lagFactor*measured, maxReportedLag); next *= 2 {
 		level = next
 	}
-	previous := f.reported
-	if level > previous || !now.Before(f.heldUntil) {
-		f.reported = level
+	hasChanged = level > f.reported && now.Sub(f.changedAt) >= minLagInterval || level < f.reported && !now.Before(f.heldUntil)
+	if hasChanged {
+		f.reported, f.changedAt = level, now
 	}
 	if 2*lagFactor*measured > f.reported {
 		f.heldUntil = now.Add(lagHoldTime)
 	}
-	return f.reported != previous
+	return hasChanged
 }

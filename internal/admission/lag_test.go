@@ -7,7 +7,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-func TestReportedLagRisesAtOnceAndOutlastsItsCause(t *testing.T) {
+func TestReportedLagChangesSeldomAndOutlastsItsCause(t *testing.T) {
 	const threshold = minReportedLag / lagFactor
 	var filter LagFilter
 	now := testTime
@@ -17,7 +17,8 @@ func TestReportedLagRisesAtOnceAndOutlastsItsCause(t *testing.T) {
 	}{
 		{"below the threshold", 0, threshold - 1, 0},
 		{"at the threshold", 0, threshold, minReportedLag},
-		{"far behind", 0, time.Second, maxReportedLag},
+		{"rising", minLagInterval - 1, 2 * threshold, minReportedLag},
+		{"far behind", 1, time.Second, maxReportedLag},
 		{"recovered", lagHoldTime - 1, threshold, maxReportedLag},
 		{"recovered for lagHoldTime", 1, threshold, minReportedLag},
 		{"just below the threshold", lagHoldTime - 1, threshold - 1, minReportedLag},

@@ -187,7 +187,7 @@ func (r *Router) rankMembers(now time.Time) {
 	}
 	for _, e := range r.ranking {
 		e.score = r.computeScore(e, now)
-		if e == r.preferred {
+		if e == r.preferred && (r.site == "" || e.member.Site == r.site) { // a client returns to its own site for any gain
 			e.score -= switchMargin
 		}
 	}
@@ -262,6 +262,8 @@ func (r *Router) hasFailedCall(a *Attempt, now time.Time) bool {
 	switch {
 	case a.err != nil:
 		return a.wasReady && !errors.Is(a.err, certificate.ErrSupersededMembership) && (a.call.isSubmission() || a.claimed.Claim == ClaimNothing)
+	case a.call.isSubmission() && r.minLatency.getMinimum() == 0 && a.call.overdueAt.IsZero():
+		return false // neither an earlier call nor a report shows that the council is faster
 	case a.call.isSubmission():
 		// A success that follows the copies sooner than the council can serve one is that of a.
 		servedBy := now.Add(-r.minLatency.getMinimum() * 3 / 4)

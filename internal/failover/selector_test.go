@@ -14,6 +14,7 @@ func TestSwitchingRule(t *testing.T) {
 	}{
 		"nearest":             {func(*Router, []*Endpoint) {}, 0},
 		"within the margin":   {func(r *Router, e []*Endpoint) { r.selector.preferred = e[2] }, 2},
+		"away from its site":  {func(r *Router, e []*Endpoint) { r.site, r.selector.preferred = "a", e[2] }, 0},
 		"connecting":          {func(_ *Router, e []*Endpoint) { e[0].stream.isReady = false }, 1},
 		"site with a penalty": {func(_ *Router, e []*Endpoint) { e[0].penalize(testTime) }, 1},
 		"site with two penalties": {func(_ *Router, e []*Endpoint) {
@@ -53,6 +54,21 @@ func TestOnlyASuccessThatACopyCanHaveCausedPenalizesTheFirstMember(t *testing.T)
 		c.now = call.lastSentAt.Add(timeAfterCopy)
 		c.RecordAnswer(c.ReceiveAnswer(c.endpoints[0].stream, call.tag, c.now), Answer{}, c.now)
 		require.Equal(t, "a penalty after "+timeAfterCopy.String(), c.endpoints[0].penalty > 0, expectsPenalty)
+	}
+}
+
+// Every new client would otherwise leave its site after two calls, whenever the council takes over timelyLatency.
+func TestFirstCallPenalizesItsMemberOnlyIfAReportHasShownItOverdue(t *testing.T) {
+	for _, isReported := range []bool{false, true} {
+		c := newTestClient(t, "a", "b")
+		if !isReported {
+			c.unreportedCopyAt = time.Time{}
+		}
+		call := c.startSubmission("engineer")
+		c.runFor(timelyLatency + 2*stepMargin)
+		require.Equal(t, "attempts", len(call.attempts), 2)
+		c.RecordAnswer(c.ReceiveAnswer(c.endpoints[0].stream, call.tag, c.now), Answer{}, c.now)
+		require.Equal(t, "a penalty", c.endpoints[0].penalty > 0, isReported)
 	}
 }
 

@@ -23,6 +23,11 @@ var slowHostScenarios = map[string]func(*livenessRun){
 	"capped":      func(r *livenessRun) { r.capFollowers(3, 1000) },
 	"overwhelmed": func(r *livenessRun) { r.capFollowers(3, 3000) },
 	"paused":      func(r *livenessRun) { r.pauseFollowers(5, 0.5, 20*time.Millisecond) },
+	"slow-council": func(r *livenessRun) {
+		for _, member := range r.nodes {
+			r.pauseRepeatedly(member, 0.4, 10*time.Millisecond)
+		}
+	},
 	"noisy": func(r *livenessRun) {
 		r.pauseFollowers(5, 0.5, 20*time.Millisecond)
 		for _, member := range r.nodes {
