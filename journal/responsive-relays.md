@@ -58,3 +58,14 @@ The successor is the next member in the order that is not slow. Choosing the fas
 A handover stalls the requests in flight, so the leader must be slow for 1.5 s, and each further handover waits twice as long. That bounds the cost if the leader's own work is what makes it slow.
 
 The average first counted samples. Idle members send an eighth of the heartbeats, so after a slowdown of every link the leader's figure rose first, and it resigned. The average now counts time.
+
+In one run the leader and two other members were capped to one core. The leader's response delay was 2 to 4 ms until its machine stalled, and it handed over about 2 s after that. The median was 74 ms and no call failed.
+But the worst site's p99 was 238 ms, so the target of 120 is missed. The successor was another capped member, which had looked responsive.
+
+## What still stands in the way
+
+The slowest 1% of that run waited 135 ms for their cut, against a typical 14, and so did those of a run whose leader had 0.85 cores stolen. A stall of the leader of 50 to 80 ms expires the inline requests in flight.
+Origins whose manifests are then late close the inline path, some for 2 s, and each of their requests waits for a batch. In the worst second, that was every request.
+Those rules bound the harm of [a Byzantine leader that is always nearly late](slow-leaders.md#a-leader-that-is-always-nearly-late). A first hold-down that is shorter has not been tried.
+
+Cuts every 7 ms instead of 10 alternated in the same run. They gave 58 to 65 ms from admission to commit against 60 to 65, which is no clear gain.

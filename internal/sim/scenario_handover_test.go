@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -68,8 +69,16 @@ func TestRollingRestartDelaysNoRequestByMoreThan200ms(t *testing.T) {
 	s := startOrderedScenario(t)
 	entry := s.listSite(0)
 	remaining := excludeNodes(s.nodes, entry...)
+	var leaderResignedAt time.Duration
 	s.repeat(3*time.Second, func() bool {
 		member := remaining[0]
+		if member.site == 1 {
+			// A leader that resigns before it is proven hands over in sequence, and not to the preferred site.
+			if s.now < leaderResignedAt+peers.ProvenPeriod+200*time.Millisecond {
+				return true
+			}
+			leaderResignedAt = s.now
+		}
 		member.process.replica.Resign(member.process.readClocks())
 		s.repeat(10*time.Millisecond, func() bool {
 			canStop := getStatus(member).CanStop
