@@ -50,9 +50,9 @@ A cell has the median member's mean time from admission to commit in each second
 With the lowest IDs, up to 14 members had dropped their relay and took every vote. With response delays it was at most 7. Healthy members reported 1 to 3 ms, and slow or capped ones 5 to 39.
 More cuts helped only with responsive relays. They gained about 5 ms for 0.04 cores of each member, so the leader now keeps five cuts in flight, which gives the shortest interval at this latency.
 
-## An unresponsive leader
+## Not taken: a handover from an unresponsive leader
 
-The same figure ends the tenure of a leader on a slow machine, by a [handover](../docs/protocol.md#handover). The leader compares itself with a quorum, so Byzantine reports cannot make it resign.
+`experiments/unresponsive-leader.patch` has a leader [hand over](../docs/protocol.md#handover) once its response delay is 4 ms above twice that of a quorum. Byzantine reports cannot cause that.
 The successor is the next member in the order that is not slow. Choosing the fastest would let a Byzantine member lead whenever it likes.
 
 A handover stalls the requests in flight, so the leader must be slow for 1.5 s, and each further handover waits twice as long. That bounds the cost if the leader's own work is what makes it slow.
@@ -61,6 +61,9 @@ The average first counted samples. Idle members send an eighth of the heartbeats
 
 In one run the leader and two other members were capped to one core. The leader's response delay was 2 to 4 ms until its machine stalled, and it handed over about 2 s after that. The median was 74 ms and no call failed.
 But the worst site's p99 was 238 ms, so the target of 120 is missed. The successor was another capped member, which had looked responsive.
+
+It also broke P8. In `flood-at-the-leaders-api.json`, a flood at the leader's API port made it unresponsive, and it was replaced in 5 of 5 seeds. So clients could move the leader, and that outweighs a gain which no run showed.
+A rule would have to tell a slow machine from a flooded one.
 
 ## What still stands in the way
 

@@ -1,7 +1,6 @@
 package pacemaker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -89,7 +88,7 @@ func (p *Pacemaker) findHandoverView(watch Watch, observed Observation) uint64 {
 		return 0
 	}
 	if site == "" {
-		return cmp.Or(p.findView(p.core.View()+1, p.offersToLead), p.findView(p.core.View()+1, p.canLead))
+		return p.findView(p.core.View()+1, p.canLead)
 	}
 	return p.findView(p.core.View()+1, func(id certificate.MemberID) bool { return p.offersToLead(id) && p.getSite(id) == site })
 }

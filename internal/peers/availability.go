@@ -22,7 +22,7 @@ func (t *Tracker) HasCPUShortage() bool {
 	})
 }
 
-// updateAvailability decides whether this member is slow. It takes a quorum's round trips, response delays or
+// updateAvailability decides whether this member is slow. It takes a quorum's round trips or
 // disks to show that, so Byzantine members cannot make a leader resign.
 func (t *Tracker) updateAvailability() {
 	membership := t.core.Membership()
@@ -36,10 +36,9 @@ func (t *Tracker) updateAvailability() {
 		t.usualWriteAt = t.now
 	}
 	distantCount := t.CountLivePeers(func(peer *Peer) bool { return t.now-peer.usualRoundTripAt > ProvenPeriod })
-	isUnresponsive := t.updateResponsiveness()
 	switch {
 	case t.availability == wire.AvailabilityStopping:
-	case isUnresponsive || t.now-t.usualWriteAt > ProvenPeriod || distantCount+1 >= membership.QuorumSize():
+	case t.now-t.usualWriteAt > ProvenPeriod || distantCount+1 >= membership.QuorumSize():
 		t.availability = wire.AvailabilitySlow
 	default:
 		t.availability = wire.AvailabilityAvailable

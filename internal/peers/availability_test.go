@@ -84,32 +84,3 @@ func TestRoundTripsUnderRetiredKeysMakeNoMemberSlow(t *testing.T) {
 	h.runFor(2 * ProvenPeriod)
 	require.Equal(t, "Availability", h.Availability(), wire.AvailabilityAvailable)
 }
-
-// delayResponses makes every second round trip excess longer, for duration.
-func (h *harness) delayResponses(excess, duration time.Duration) {
-	for end := h.now + duration; h.now < end; {
-		for _, change := range []time.Duration{excess, -excess} {
-			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.RoundTrip += change })
-			h.runTick()
-		}
-	}
-}
-
-func TestMemberIsUnresponsiveOnlyComparedWithAQuorum(t *testing.T) {
-	for name, test := range map[string]struct {
-		duration      time.Duration
-		slowPeerCount int
-		expected      wire.Availability
-	}{
-		"a quorum is faster": {3 * unresponsivePeriod, 2, wire.AvailabilitySlow},
-		"fewer are faster":   {3 * unresponsivePeriod, 3, wire.AvailabilityAvailable},
-		"only briefly":       {unresponsivePeriod, 0, wire.AvailabilityAvailable},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := startHarness(t)
-			h.fakePeers.Edit(test.slowPeerCount, func(peer *fakepeers.Peer) { peer.ResponseDelay = unresponsiveMargin })
-			h.delayResponses(4*unresponsiveMargin, test.duration)
-			require.Equal(t, "Availability", h.Availability(), test.expected)
-		})
-	}
-}

@@ -35,8 +35,7 @@ type Tracker struct {
 	processing processing
 	measured   Measurements
 	// responseDelay is the result of GetResponseDelay.
-	responseDelay  time.Duration
-	responsiveness responsiveness
+	responseDelay time.Duration
 
 	availability wire.Availability
 	// usualWriteAt is when this member's disk was last about as fast as a quorum's.
@@ -50,7 +49,7 @@ type Tracker struct {
 
 // New returns a tracker that has heard no peer at now.
 func New(self certificate.MemberID, core Core, logger *slog.Logger, now time.Duration) *Tracker {
-	return &Tracker{self: self, core: core, logger: logger, now: now, usualWriteAt: now, responsiveness: responsiveness{usualAt: now}}
+	return &Tracker{self: self, core: core, logger: logger, now: now, usualWriteAt: now}
 }
 
 // SetTime sets the time of the calls that follow.

@@ -160,39 +160,3 @@ func TestLeaderStaysWhenNoOtherMemberIsFaster(t *testing.T) {
 		})
 	}
 }
-
-// stallMessages keeps the messages to each member that isSlow selects for up to 30 ms, and lets a third of them pass at once.
-func (s scenario) stallMessages(isSlow func(*node) bool) {
-	s.addRule(rule{getDelay: func(_, to *node, _ wire.Message) time.Duration {
-		if !isSlow(to) {
-			return 0
-		}
-		return max(30*time.Millisecond-s.now%(45*time.Millisecond), 0)
-	}})
-}
-
-func TestUnresponsiveLeaderHandsOver(t *testing.T) {
-	t.Parallel()
-	s := startOrderedScenario(t)
-	defer s.offerLoad(20*time.Millisecond, s.nodes)()
-	slow := s.findLeader()
-	s.stallMessages(func(member *node) bool { return member == slow })
-	s.runFor(3 * time.Second)
-	s.require(s.findLeader() != slow && s.findLeader().site == slow.site, "another leader at the same site")
-	s.runFor(5 * time.Second)
-	s.require(getStatus(slow).ViewChangeCount == 1, "that leader to stay")
-}
-
-func TestHandoversBecomeRareIfEveryLeaderIsUnresponsive(t *testing.T) {
-	t.Parallel()
-	s := startOrderedScenario(t)
-	var leader *node
-	s.repeat(20*time.Millisecond, func() bool {
-		leader = s.findLeader()
-		return true
-	})
-	s.stallMessages(func(member *node) bool { return member == leader })
-	s.runFor(30 * time.Second)
-	count := getStatus(s.nodes[0]).ViewChangeCount
-	s.require(count >= 2 && count <= 4, fmt.Sprintf("2 to 4 handovers, not %d", count))
-}

@@ -33,7 +33,7 @@ type Availability uint8
 // The availability states of a member.
 const (
 	AvailabilityAvailable Availability = iota
-	// AvailabilitySlow means that the member's links, disk or machine are slower than a quorum's, or than they were.
+	// AvailabilitySlow means that the member's links or disk are slower than they were.
 	AvailabilitySlow
 	// AvailabilityStopping means that the member is about to stop, so it is no relay either.
 	AvailabilityStopping
