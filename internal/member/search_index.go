@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -11,12 +12,29 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 )
 
-// indexBytesPerSecond is about 50,000 entries a second.
-const indexBytesPerSecond = 16 << 20
+const (
+	// indexBytesPerSecond is about 40,000 entries a second, and takes two thirds of a core.
+	indexBytesPerSecond = 16 << 20
+	// newestIndexBytesPerSecond applies to the segment that was sealed last. All members index that at the same time, under the load that filled it.
+	newestIndexBytesPerSecond = indexBytesPerSecond / 4
+)
+
+// newIndexThrottle returns a throttle that calls slow while listSealed ends with the only segment from getEndHeight on, and otherwise fast.
+func newIndexThrottle(slow, fast logstore.Throttle, listSealed func() []logstore.SealedSegment, getEndHeight func() uint64) logstore.Throttle {
+	return func(ctx context.Context, byteCount int) error {
+		if sealed := listSealed(); len(sealed) > 0 && sealed[len(sealed)-1].Start.BlockCount == getEndHeight() {
+			return slow(ctx, byteCount)
+		}
+		return fast(ctx, byteCount)
+	}
+}
 
 func (m *member) newIndexer() *searchindex.Indexer {
 	directory := searchindex.NewDirectory(m.options.FS, filepath.Join(m.directory.DataPath, ledger.LogDirectory))
-	return searchindex.NewIndexer(m.ledger.Store, directory, newThrottle(indexBytesPerSecond))
+	throttle := newIndexThrottle(newThrottle(newestIndexBytesPerSecond), newThrottle(indexBytesPerSecond), m.ledger.Store.ListSealed, func() uint64 {
+		return searchindex.GetEndHeight(m.ledger.Machine.Directory().ListSearchRoots())
+	})
+	return searchindex.NewIndexer(m.ledger.Store, directory, throttle)
 }
 
 // updateSearchIndex states the root of the next segment's search index, and builds one missing file of an earlier segment.

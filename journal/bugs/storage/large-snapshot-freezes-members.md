@@ -11,3 +11,7 @@ Only a restore holds a whole snapshot in memory.
 
 **Test.** `TestSnapshotTasksHoldOnlyASmallPartOfTheState`. For a state of 3.9 MB, the digest allocated 22 MB and the file 26 MB. Each task now allocates under 1.5 MB, whatever the size.
 With four members and a snapshot of 248 MiB every 20 s, the finder's script had no view change in eight periods, against three before, and a longest wait of 73 ms.
+
+**The other periodic work.** In a rehearsal of the incident on 101 machines, no second of the minute with an ordinary snapshot had a p99 over 120 ms, against 106 for the whole minute.
+But four members that shared four busy cores with their load collapsed for the 45 s in which they indexed their first sealed segment. That index takes about 17 s of CPU time, and all members spent it within 25 s.
+The newest segment is now indexed at a quarter of that rate, which by calculation is 0.17 cores for 100 s. That run was not repeated. `TestOnlyTheNewestSegmentIsIndexedSlowly` covers the choice of the rate.
