@@ -52,7 +52,7 @@ More cuts helped only with responsive relays. They gained about 5 ms for 0.04 co
 
 ## Not taken: a handover from an unresponsive leader
 
-`experiments/unresponsive-leader.patch` has a leader [hand over](../docs/protocol.md#handover) once its response delay is 4 ms above twice that of a quorum. Byzantine reports cannot cause that.
+`experiments/unresponsive-leader.patch` has a leader [hand over](../docs/protocol.md#handover) once its response delay is 4 ms above twice that of a quorum.
 The successor is the next member in the order that is not slow. Choosing the fastest would let a Byzantine member lead whenever it likes.
 
 A handover stalls the requests in flight, so the leader must be slow for 1.5 s, and each further handover waits twice as long. That bounds the cost if the leader's own work is what makes it slow.
@@ -64,6 +64,9 @@ But the worst site's p99 was 238 ms, so the target of 120 is missed. The success
 
 It also broke P8. In `flood-at-the-leaders-api.json`, a flood at the leader's API port made it unresponsive, and it was replaced in 5 of 5 seeds. So clients could move the leader, and that outweighs a gain which no run showed.
 A rule would have to tell a slow machine from a flooded one.
+
+Byzantine members could move it too. They cannot raise a response delay much, but they can lower it: if ten send the followers no echo, ten of the 15 lowest excesses there stay at zero.
+In the simulator, with 31 members and up to 14 ms of jitter on every link, the followers then reported 3 ms, and the leader measured 10 and resigned. It stayed without the attack, and at 8 ms of jitter. A mean without the f lowest excesses has not been tried against that.
 
 ## What still stands in the way
 
