@@ -66,7 +66,10 @@ An earlier test had [rejected the second row](slow-leaders.md#the-stages-of-a-fa
 A rehearsal on 101 machines, before these rules, already had no long storm: the other sites' longest wait was 510 ms, and their p99 was over twice its usual value for 7 s.
 From 10 to 30 s after the return, 4% of the typical requests still had their origin at another site, against 27% after two minutes on 500 machines.
 
-**Still open: the handshakes.** In that rehearsal the members accepted 15,500 connections in 2 s, or about 35 from each returning client. Spares and the poll for the membership leave a dial pending at every member.
+With these rules, a run on 500 machines had a longest wait of 1,051 ms at the other sites and at most 2.6 submissions a request, against 8,619 ms and 7.0 in the earlier run of that size. Much else had changed too.
+It is worse than the rehearsal without them, on other machines, so no real run shows their own gain. Its two failovers cost 636 and 475 ms. The members still accepted 22,000 connections in 3 s.
+
+**Still open: the handshakes.** In the rehearsal the members accepted 15,500 connections in 2 s, or about 35 from each returning client. Spares and the poll for the membership leave a dial pending at every member.
 A silent connection also costs two handshakes, since the one that tests the member is discarded. Reusing it would save a quarter.
 
 ## Ten liars beside ten floods
