@@ -66,12 +66,6 @@ I counted the reason for each such call. Over half were [penalties from a new cl
 Most of the remaining 9% are the 200 ms in which a late call counts against its site. The queries come from calls that pass 200 ms, each of which asks the whole pool. The bound of 220 ms needs them.
 With these changes and the responsive relays, `capped`, `paused` and `noisy` have a p99 of 91, 92 and 141 ms.
 
-## An open lead
-
-The report that ends a stall still has the stall's length as its delay, and the client trusts that for a second. A call that was withheld during the stall then reaches an honest member up to 1.4 s after its start.
-`restart-beside-costly-timed-requests.json` misses its bound that way with the seed 5. Querying again after 200 ms would not be enough, since another call of that run waited 1.1 s for the stall itself.
-Only a copy that needs no report ends both waits.
-
 ## The client's own limit
 
 A client whose members all answered late [did not send its calls](bugs/api/client-withholds-its-own-calls.md). That limit had doubled the throughput of [an overload by light clients](load-reports.md#what-a-light-clients-call-costs) on a saturated load machine, before the members limited their batches early.

@@ -23,7 +23,7 @@ const (
 	unreportedCopyInterval = 6 * time.Second
 	// urgentCopyAge is the age at which an urgent request goes to the pool in an overload.
 	urgentCopyAge = 500 * time.Millisecond
-	// A report that is older than maxBackoff postpones the next query by at most maxTrustedDelay, since the council may have recovered.
+	// A report that has expired postpones the next query by at most maxTrustedDelay, since the council may have recovered.
 	maxTrustedDelay = 400 * time.Millisecond
 	// refusalPause is the time after a refusal for overload in which a member gets no retry of that principal.
 	refusalPause = 2 * timelyLatency
@@ -145,7 +145,7 @@ func (c *copier) isOverdue(e *Endpoint, sentAt, notBefore time.Time) bool {
 	expectedDelay := r.getExpectedDelay(e, c.now)
 	queryAt := sentAt.Add(addTolerance(expectedDelay) - roundTrip/2 + minTickPause)
 	if expectedDelay > maxTrustedDelay && !p.isStalled {
-		queryAt = selectEarlierTime(queryAt, selectLaterTime(sentAt.Add(addTolerance(maxTrustedDelay)), p.receivedAt.Add(maxBackoff)))
+		queryAt = selectEarlierTime(queryAt, selectLaterTime(sentAt.Add(addTolerance(maxTrustedDelay)), p.getExpiry()))
 	}
 	c.wakeAt(r.queryLoad(e, selectLaterTime(queryAt, notBefore.Add(-roundTrip)), c.now))
 	return false

@@ -85,6 +85,21 @@ func TestStallCausesNoCopyAndFewQueries(t *testing.T) {
 	require.Equal(t, "attempts after the report of the stall's end", len(call.attempts), 2)
 }
 
+// The member reports the end of the stall at its first commit, while the oldest requests of the stall still wait.
+func TestCallWithheldInAStallIsCopiedSoonAfterItsBacklog(t *testing.T) {
+	const stall = 1200 * time.Millisecond
+	c := newTestClient(t, "a", "b")
+	honest := c.members[1]
+	honest.loadReport = &bulwarkv1.LoadReport{DelayMs: 700, IsStalled: true}
+	call := c.startSubmission("engineer")
+	c.runFor(stall / 2)
+	c.ReceiveMessage(honest.stream, &bulwarkv1.LoadReport{DelayMs: uint32(stall.Milliseconds())}, c.now)
+	require.Equal(t, "attempts in the stall", len(call.attempts), 1)
+	honest.loadReport = &bulwarkv1.LoadReport{DelayMs: 80}
+	c.runFor(timelyLatency + stepMargin)
+	require.Equal(t, "attempts after the backlog", len(call.attempts), 2)
+}
+
 // A council that is short of CPU can report a stall for as long as the load lasts.
 func TestWithheldCallIsCopiedInALastingStall(t *testing.T) {
 	c := newTestClient(t, "a", "b")

@@ -28,6 +28,13 @@ type report struct {
 	horizon time.Time
 	// queriedAt is the time of the last query.
 	queriedAt time.Time
+	// stallEndedAt is the arrival of the last report that ended a stall, or zero.
+	stallEndedAt time.Time
+}
+
+// getExpiry returns the time from which a long delay may be out of date. Just after a stall it is the stall's length, and falls with the next few commits.
+func (p *report) getExpiry() time.Time {
+	return p.receivedAt.Add(min(max(p.receivedAt.Sub(p.stallEndedAt), timelyLatency), maxBackoff))
 }
 
 // isCongested reports that the member will send its next report unasked.
@@ -60,6 +67,9 @@ func (r *Router) recordReport(e *Endpoint, received *bulwarkv1.LoadReport, now t
 		r.trials.failureCount = min(r.trials.failureCount, 1)
 		e.stream.heldUntil = time.Time{}
 		e.stream.sender.Wake()
+	}
+	if p.isStalled && !received.GetIsStalled() {
+		p.stallEndedAt = now
 	}
 	p.delay = min(time.Duration(received.GetDelayMs())*time.Millisecond, maxReportedDelay)
 	if lag := min(time.Duration(received.GetLagMs())*time.Millisecond, maxReportedDelay); lag != p.lag {
