@@ -65,3 +65,34 @@ Each of the six view changes replaced a leader that was cut off, had lost its po
 - The lab's own delay had a p99 of 264 ms on the worst load machine, and was under 3 ms on average in the slowest 1% of each period.
 
 [Where the time went](where-the-time-goes.md#the-incident-on-500-machines) has the phases.
+
+## After the work on light clients
+
+The questions were the same, and [also asked of a site's return](speed-at-full-size.md#questions). **The pool again refused more than 500 machines,** so the layout was the one above.
+The rehearsal on 101 machines ran `d277d1c5`, and the large run `068d6cdb`. The latter had a [handover from an unresponsive leader](responsive-relays.md) that was taken out afterwards. It caused no view change in this run.
+
+A first attempt at the large run was void, because its start reached the machines after the setup time. In the second, each external fault took 4 to 8 s to reach all machines.
+The leader's site was read from `bulwark_leader` at 15 s: it was `east` in the rehearsal, and `north` in the large run. The report confirms that both partitions replaced the leader.
+
+Every call was checked against a log of 8.1 million entries in both runs. None was wrong, and none failed on the side with a quorum, of 940,584 and 948,884. Each view change replaced a leader that was cut off, had lost its power, or lied.
+These are the requests and redemptions of the large run by their scheduled time, without those at `north`. The last column is the longest wait of the [run above](#500-machines), which had other machines.
+
+| Seconds | Event | p50 | p99 | Longest wait | Before |
+|---|---|---|---|---|---|
+| 30 to 50 | 2,000 a second | 69 | 100 | 266 | 390 |
+| 50 to 60 | The leader's site is cut off at 54 s | 79 | 452 | 636 | 1,265 |
+| 88 to 90 | It is back | 295 | 766 | 1,051 | 8,619 |
+| 92 to 95 | | 92 | 264 | 350 | |
+| 110 to 120 | The next leader's site loses its power at 118 s | 72 | 340 | 595 | 1,278 |
+| 130 to 150 | It is back | 85 | 127 | 346 | 659 |
+| 150 to 210 | Member 30 catches up | 67 | 98 | 836 | 910 |
+| 210 to 225 | Ten members lie | 211 | 788 | **1,954** | 17,392 |
+| 225 to 240 | Ten principals flood too | 462 | **1,749** | **4,498**, and 7,147 at `north` | A call failed after 30 s |
+| 240 to 250 | The ten also equivocate | 584 | **1,692** | **5,952** | |
+
+- **Neither failover is a storm.** Submissions a request rose to 1.3, and connections from 1,100 a second, mostly of auditors, to 1,850. The rehearsal's longest wait was 456 ms.
+- **A site's return costs the others about 4 s of longer waits.** Its clients still open 22,000 connections in 3 s. Calls that `north` made in the first 2 s after it waited up to 2.1 s, behind the site's own 34 s of calls; nothing tests that bound.
+- **Beside liars and floods, 3.1% of the calls missed P7's 1.2 s.** The rehearsal's longest wait there was 3.4 s. The slowest 1% of requests spent 2.0 of their 2.4 s before the cut, and another member than the first answered 93% of them.
+  A typical block then took 270 ms, and a typical request 530. That fits the known limit that a withheld call waits two or three times for the council's delay, whose expected failure is `TestWithheldCallsMeetBoundAtAnyDelayOfTheCouncil`. It does not explain 7 s, and those few calls were not traced.
+- The largest member had 941 MiB resident, which is near its bound of 1 GiB.
+- The members that had lost their power voted 2.2 to 3.8 s after their start. Member 30 voted after 12 s, and had the whole log after 86 s. None of 14,382 audit commands failed on the side with a quorum.
