@@ -3,6 +3,7 @@ package nonblock
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrOutputOverflow means that a BufferedConn holds its maximum of unwritten bytes.
@@ -12,25 +13,26 @@ var ErrOutputOverflow = errors.New("output buffer is full: the peer requests key
 // So one system call takes many records, and no lock of crypto/tls is held while a write waits for the peer.
 type BufferedConn struct {
 	Conn
-	// maxOutputSize is 0 until StartBuffering.
-	maxOutputSize int
+	// maxOutputSize is 0 until StartBuffering. It is atomic because another goroutine can close the TLS connection meanwhile, which writes an alert.
+	maxOutputSize atomic.Int64
 
 	// outputMutex is needed because crypto/tls also writes while it reads. No system call holds it.
 	outputMutex sync.Mutex
 	output      []byte
 }
 
-// StartBuffering must precede any concurrent write. maxOutputSize must hold the
+// StartBuffering must precede any write of application data. maxOutputSize must hold the
 // largest write with its TLS overhead, and the answers of crypto/tls to key updates.
-func (c *BufferedConn) StartBuffering(maxOutputSize int) { c.maxOutputSize = maxOutputSize }
+func (c *BufferedConn) StartBuffering(maxOutputSize int) { c.maxOutputSize.Store(int64(maxOutputSize)) }
 
 func (c *BufferedConn) Write(data []byte) (int, error) {
-	if c.maxOutputSize == 0 {
+	maxOutputSize := int(c.maxOutputSize.Load())
+	if maxOutputSize == 0 {
 		return c.Conn.Write(data)
 	}
 	c.outputMutex.Lock()
 	defer c.outputMutex.Unlock()
-	if len(c.output)+len(data) > c.maxOutputSize {
+	if len(c.output)+len(data) > maxOutputSize {
 		return 0, ErrOutputOverflow
 	}
 	c.output = append(c.output, data...)
