@@ -72,3 +72,9 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 - At a load average of over 150 on 32 cores, with the race detector, a Chromium test of the console lost a list's scroll position once.
 - At a load average of 320, the councils of `TestCrashPoints` did not start within its timeout.
+
+## Response delays and proposal checks
+
+- About f Byzantine members that withhold their echoes can lower the council's median [response delay](responsive-relays.md). On links with jitter, honest members might then report a lag of up to 120 ms, and clients would prefer others.
+- After a lasting rise of the round trips, the simulator shows an inflated response delay for about a minute, which can distort the choice of relays.
+- No simulation covers the [logged checks of a proposal](logged-proposal-checks.md), because the simulator's proposals carry `ignore-problems`.

@@ -181,4 +181,5 @@ The limit at the worst site is about 60: 54.5 for propagation, 3 for the tunnels
 | The median follower's cores: computing, in the kernel, on disk, stolen, idle | 0.32, 0.52, 0.11, 0.51, 2.45 | 0.75, 0.74, 0.07, 0.76, 1.67 | 0.74, 0.77, 0.05, 0.76, 1.61 |
 
 Three more runs on other machines had 244, 1,194 and 1,036 at the worst site. The median machine mostly waited for messages. The three members with the latest votes were among the five with the most stolen time in both runs,
-and the leader's consensus goroutine did nearly twice a follower's work. Capacity ended near 5,300 redeemed actions a second with 1.7 of 4 cores in use, so some stage is serial; it has not been traced.
+and the leader's consensus goroutine did nearly twice a follower's work. Capacity ended near 5,300 redeemed actions a second with 1.7 of 4 cores in use, which looked like a serial stage.
+[speed-at-full-size](speed-at-full-size.md#where-the-time-goes) has the tables after the work on this load.

@@ -10,4 +10,6 @@ Since the fixes of [verification](timed-requests-wait-behind-verification.md) an
 **Why it stays.** A leader whose own machine stalls sends the same messages as a Byzantine one that delays them, and P7 requires that one's replacement. So no rule keeps both promises for a stall beyond P7's bound.
 An overload of all hosts is different: f + 1 members could report it in their heartbeats. That changes the protocol, and has not been tried.
 
-**Tests.** `TestOpenViolations/overload-of-slow-hosts` is an expected failure. A change to any message changes every run, so it tries up to 32 consecutive seeds, and stops at the first that fails for its reason.
+**On separate machines.** `985428ab` replaced four correct leaders in six runs of [the main job](../../speed-at-full-size.md), and `e4294013` none in eight, nor in ten minutes. Ten members once complained there, so the margin is thin.
+
+**Tests.** `TestFindingsOfTheSearchMeetTheirBounds/large-requests-on-slow-hosts` is an expected failure.
