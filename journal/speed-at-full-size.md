@@ -72,7 +72,7 @@ The last to commit were two members at `west`, in 32% of the blocks. They are fa
 
 | Target | Obstacle | Measurement |
 |---|---|---|
-| A p99 of 120 ms at the worst site | A client's own machine. Fifty requesters and fifty devices share one, and QC checks are 40% of its CPU time. | The slowest 1% above lose 75 of their extra 89 ms before the origin has the request or after its commit. In the runs with 568 and 1,117 ms, the other sites had 108 to 168. With three requesters on each machine, the [large run](large-run.md#after-the-work-on-light-clients) had 101, under a leader at `north`. |
+| A p99 of 120 ms at the worst site | A client's own machine. Fifty requesters and fifty devices share one, and QC checks are 40% of its CPU time. | The slowest 1% above lose 74 of their extra 89 ms before the origin has the request or after its commit. In the runs with 568 and 1,117 ms, the other sites had 108 to 168. With three requesters on each machine, the [large run](large-run.md#after-the-work-on-light-clients) had 101, under a leader at `north`. |
 | The same | The leader's machine is on every request's path, and its stall closes the inline path for up to 2 s. | In a run whose leader had lost 0.6 cores, the slowest 1% waited 135 ms for their cut. The runs with 188 and 251 ms were slow at all sites, and were not traced. |
 | 115 µs an entry | The cost of blocks and connections, whatever they hold | A member uses 0.80 cores for 3,900 entries a second and 1.41 for 14,000, which is 0.56 cores plus 60 µs an entry. The target allows 0.44 in all. Fewer blocks would cost latency. |
 | 600 ms after a frozen site | Slow machines | The median load machine's longest wait was 576, 769 and 429 ms. One run had two load machines at 1.5 s, and the second run was not traced. |
