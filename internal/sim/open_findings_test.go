@@ -13,9 +13,8 @@ func TestFindingsOfTheSearchMeetTheirBounds(t *testing.T) {
 	}
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"withheld-calls-beside-forged-inline-requests":     {ClassUnreplacedLeader, "the bound is 450ms"},
-		"withheld-calls-beside-a-restart-and-a-bad-leader": {ClassOneLeader, "the bound for 1 Byzantine leaders"},
-		"large-requests-on-slow-hosts":                     {ClassStability, "the correct leader"},
+		"withheld-calls-beside-forged-inline-requests": {ClassUnreplacedLeader, "the bound is 450ms"},
+		"large-requests-on-slow-hosts":                 {ClassStability, "the correct leader"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,3 +12,5 @@ The client trusted a long delay for a second before it asked again, and so copie
 **Remainder.** A call that is withheld at the start of a long stall still waits for the stall and then for its copy. That is the known issue of [a call that waits for the council's delay twice](../../withheld-calls.md).
 
 **Test.** `TestCallWithheldInAStallIsCopiedSoonAfterItsBacklog`.
+
+The search's finding `withheld-calls-beside-a-restart-and-a-bad-leader` was an expected failure. It now meets its bound at all 32 seeds that the test tried, so it is in `testdata/strategies`, and must pass.
