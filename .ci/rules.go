@@ -15,3 +15,10 @@ func rejectAssignmentInIfHeader(m dsl.Matcher) {
 		Where(m["$$"].Node.Parent().Is("IfStmt")).
 		Report("an if header assigns to a field or an element; move the assignment to its own line")
 }
+
+// rejectDirectSynctest finds a bubble that can crash the race detector.
+func rejectDirectSynctest(m dsl.Matcher) {
+	m.Match(`synctest.Test($*_)`).
+		Where(!m.File().PkgPath.Matches(`/testutil/virtualtime$`)).
+		Report("synctest.Test can crash the race detector; call virtualtime.Test")
+}

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -14,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
@@ -26,7 +26,7 @@ func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
 		latest = apitest.Submit(t, c, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved).Certificate
 		genesis, rotated = council.Pinned, council.Latest()
 	})
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(genesis.Genesis().Time.Time()))
 		path := filepath.Join(t.TempDir(), "council.json")
 		require.Value(pinfile.Store(path, genesis, time.Time{}))
@@ -61,7 +61,7 @@ func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
 }
 
 func TestConfirmationFromAFastClockLastsNoLongerThanTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		council := chaintest.New(t, 4, []byte("genesis")).Council
 		time.Sleep(time.Until(council.Genesis().Time.Time()))
 		path := filepath.Join(t.TempDir(), "council.json")

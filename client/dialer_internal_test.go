@@ -6,14 +6,14 @@ import (
 	"net"
 	"net/http/httptrace"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/resolver"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 func TestLookupCountsForNeitherTimeoutNorRoundTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const roundTrip = 20 * time.Millisecond
 		resolvedAt := time.Now().Add(10 * time.Second)
 		d := &dialer{lifetime: t.Context(), dial: func(ctx context.Context) (net.Conn, error) {

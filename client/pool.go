@@ -66,10 +66,6 @@ func (c *Client) recordConnection(ctx context.Context, site string, roundTrip ti
 	c.mutex.Lock()
 	handshakeAt := c.router.RecordConnection(site, roundTrip, time.Now())
 	c.mutex.Unlock()
-	// Under testing/synctest, concurrent receives from expired timers can crash the race detector.
-	if !time.Now().Before(handshakeAt) {
-		return
-	}
 	select {
 	case <-c.warmed:
 	case <-time.After(time.Until(handshakeAt)):

@@ -8,13 +8,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -73,7 +73,7 @@ func (p tricklingTransport) RoundTrip(request *http.Request) (*http.Response, er
 }
 
 func TestEndlessSnapshotDoesNotStallAnAudit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		log := newTestLog(t).grow(1000)
 		newReader := func(member *certificate.MemberID) *Reader {
 			return newSmallReader(Config{

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -22,6 +21,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -119,7 +119,7 @@ func TestEmptyEntriesCountTowardsAChunksMemory(t *testing.T) {
 
 func TestSlowMemberDelaysOneRead(t *testing.T) {
 	for _, path := range []string{"frames", "checkpoint"} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			log := newTestLog(t).grow(1000)
 			slow := routeByPath(path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				select {
@@ -166,7 +166,7 @@ func (s pacedSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uin
 }
 
 func TestSlowChunkKeepsItsCertifiedPrefix(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		log := newTestLog(t).grow(2000)
 		for workerCount, expected := range map[int]uint64{1: 500, 4: 1900} {
 			reader := newSmallReader(Config{Council: func() *certificate.Council { return log.Council }, WorkerCount: workerCount})
@@ -198,7 +198,7 @@ func (p pacedTransport) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func TestFrameMayTakeLongWhileItsMemberSendsBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		log := newTestLog(t).grow(60)
 		reader := newSmallReader(Config{
 			Council: func() *certificate.Council { return log.Council }, Member: new(certificate.MemberID),

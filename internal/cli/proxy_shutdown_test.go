@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // channelListener accepts the connections that are sent to it.
@@ -29,7 +29,7 @@ func (l channelListener) Addr() net.Addr { return &net.UnixAddr{Name: "memory"} 
 
 func TestProxyShutdownWaitsForCallsButNotForStalledClients(t *testing.T) {
 	for _, readsResponse := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			clientConn, serverConn := net.Pipe()

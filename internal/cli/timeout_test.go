@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // slowKey waits 12 s for each confirmation.
@@ -19,7 +19,7 @@ func (slowKey) Sign([]byte) ([64]byte, error) {
 }
 
 func TestTimeoutExcludesSigningTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		key := &timedKey{RequestSigner: slowKey{}}
 		_, _ = key.Sign(nil)
 		startedAt := time.Now()

@@ -2,9 +2,9 @@ package member
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"a slight excess":             {message: new(wire.Votes), size: 130, frameRate: 1060, isOnlyReported: true},
 		"many heartbeats from a peer": {message: new(wire.Heartbeat), size: 100, frameRate: 5000, isDelayExpected: true},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			const duration = 10 * time.Second
 			m := &member{ctx: t.Context(), startedAt: time.Now(), events: make(chan event, 10_000)}
 			reader, start := &peerReader{member: m}, time.Now()

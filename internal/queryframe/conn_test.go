@@ -17,6 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
@@ -48,7 +49,7 @@ func TestQueriesPassBetweenFramesHoweverThoseAreSplit(t *testing.T) {
 	// The payloads look like query frames.
 	frames := slices.Concat(makeFrame(0, nil), makeFrame(1, makeFrame(FrameType, []byte("x"))), makeFrame(0, bytes.Repeat([]byte{FrameType}, 40)))
 	for size := 1; size <= len(Preface)+len(frames); size++ {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			client, server := connectPair(t)
 			var readers, writers sync.WaitGroup
 			var atClient, atServer []byte
@@ -81,7 +82,7 @@ func TestQueriesPassBetweenFramesHoweverThoseAreSplit(t *testing.T) {
 }
 
 func TestQueriesToAFrozenMemberNeverBlockAndEndWithTheConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		client, _ := connectPair(t)
 		client.written = Scanner{} // as after the preface
 		acceptedCount, emptyCount := 0, 0
@@ -102,7 +103,7 @@ func TestQueriesToAFrozenMemberNeverBlockAndEndWithTheConnection(t *testing.T) {
 }
 
 func TestClientThatReadsNoAnswerIsDisconnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		client, server := connectPair(t)
 		go func() { _, _ = io.Copy(io.Discard, server) }()
 		require.Value(client.Write([]byte(Preface)))
@@ -117,7 +118,7 @@ func TestClientThatReadsNoAnswerIsDisconnected(t *testing.T) {
 
 func TestInvalidAnswersFailTheConnection(t *testing.T) {
 	for expected, payload := range map[string][]byte{"more queries than": nil, "the limit is": make([]byte, MaxPayloadSize+1)} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			client, server := connectPair(t)
 			go func() { _, _ = server.Write(makeFrame(FrameType, payload)) }() // the client reports the result
 			if _, err := client.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), expected) {

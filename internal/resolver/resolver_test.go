@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 var errRefused = errors.New("connection refused")
@@ -26,7 +28,7 @@ type fakeNetwork struct {
 }
 
 func runFakeNetwork(t *testing.T, test func(*testing.T, *fakeNetwork)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		n := &fakeNetwork{dialer: &dialer{hosts: map[string]*host{}}, addresses: []string{"192.0.2.1"}}
 		n.lookupHost = func(ctx context.Context, _ string) ([]string, error) {
 			addresses, err := n.addresses, n.err

@@ -135,6 +135,7 @@ func TestPlantedBugs(t *testing.T) {
 			if !*runPlantedBugs {
 				return
 			}
+			t.Parallel()
 			testName := cmp.Or(scenariosByBug[bug.name], "TestSeeds")
 			output := runWithOverlay(t, overlayPath, "internal/sim", "^"+testName+"$")
 			if len(bug.expected) == 0 && strings.Contains(output, "--- FAIL: "+testName) {

@@ -6,10 +6,10 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // queueListener returns the connections of queue, and then net.ErrClosed.
@@ -28,7 +28,7 @@ func (l *queueListener) Accept() (conn net.Conn, err error) {
 
 // measureAcceptTime returns the simulated time in which a Transport accepts queue.
 func measureAcceptTime(t *testing.T, queue []net.Conn) (elapsed time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		transport := &Transport{config: Config{Listener: &queueListener{queue: queue}, Logger: slog.New(slog.DiscardHandler)}}
 		var group sync.WaitGroup
 		defer group.Wait() // Each handshake fails at once, since its timeout is zero.

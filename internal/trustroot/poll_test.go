@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
@@ -111,7 +111,7 @@ func TestPollDecision(t *testing.T) {
 		{answers: "FRRReee", poll: Poll{IsTrusted: trustAll}, expected: changed},
 		{answers: "FReeeee", poll: Poll{IsTrusted: trustAll}, expectedError: ErrConflictingSuccessors},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			poll := test.poll
 			poll.Council, poll.Members, poll.Logger = genesis, genesis.Membership().Members()[:len(test.answers)], slog.New(slog.DiscardHandler)
 			poll.Query = func(ctx context.Context, member certificate.Member) (Answer, error) {
@@ -149,7 +149,7 @@ func TestAddressThatWasSilentCountsInTheNextPoll(t *testing.T) {
 		return councils
 	}
 	honest, forged := changeTwice(time.Second), changeTwice(2*time.Second)
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		var reports Reports
 		answersFrom := time.Now().Add(3 * gracePeriod)
 		for sequence, council := range honest[:2] {

@@ -4,14 +4,14 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 func TestSleepEndsAtTheDurationOrWithTheContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		cause, startedAt := errors.New("stopped"), time.Now()
 		ctx, cancel := context.WithTimeoutCause(t.Context(), 3*time.Second, cause)
 		defer cancel()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // testMember is a running collector that records what it sends.
@@ -58,7 +59,7 @@ func (m *testMember) verifyNote(t *testing.T) *certificate.Checkpoint {
 
 // runWithMember runs test on member 0 of 4, after it has committed one block.
 func runWithMember(t *testing.T, test func(t *testing.T, member *testMember, statement certificate.Statement)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		member := startMember(t, chaintest.New(t, 4), 0)
 		member.chain.Append(time.Second, []byte("entry"))
 		member.commitTip()

@@ -18,6 +18,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 type addressedConn struct {
@@ -40,7 +41,7 @@ func connectFrom(listener *Listener, address string) (serverSide *Connection, cl
 }
 
 func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		keyring, err := auth.NewKeyring([]ed25519.PrivateKey{key})
 		require.NoError(t, err)
@@ -107,7 +108,7 @@ func TestFullTablesEvictFromTheLargestOwner(t *testing.T) {
 }
 
 func TestEvictedConnectionLeavesTheQueues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		conn, _ := connectFrom(newTestListener(), "192.0.2.1")
 		ctx := addConnection(t.Context(), newPlaintextConn(conn, nil))
 		time.AfterFunc(time.Second, func() { conn.Close() })
@@ -126,7 +127,7 @@ func newReadCall(t *testing.T, accounts admission.Accounts, listener *Listener, 
 }
 
 func TestReadSlotsAreFairAndChargeForTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const readTime = 50 * time.Millisecond
 		accounts, listener, slots := admission.NewAccounts(), newTestListener(), ReadSlots{newFairSemaphore(1)}
 		read := func(principal string) bool {
@@ -159,7 +160,7 @@ func TestReadSlotsAreFairAndChargeForTime(t *testing.T) {
 }
 
 func TestRemoteReadersShareAThirdOfTheLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const siteSize = 7
 		accounts, listener := admission.NewAccounts(), newTestListener()
 		listener.countSiteMembers = func() int { return siteSize }

@@ -4,16 +4,16 @@ import (
 	"crypto/tls"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // Each connection pays for its handshake, spends its initial credit and closes.
 func TestReconnectionsStayWithinTheUnsignedBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		listener, totalCost := newTestListener(), 0
 		for startedAt := time.Now(); time.Since(startedAt) < time.Second; totalCost += admission.TurnCost + admission.InitialCredit {
 			serverSide, _ := connectFrom(listener, "192.0.2.1")

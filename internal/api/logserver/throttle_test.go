@@ -3,13 +3,14 @@ package logserver
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 func TestThrottleTightensWithLoad(t *testing.T) {
 	for growth, expectedRate := range map[float64]float64{0: idleRate, 300: idleRate / 60, 2000: busyRate} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.Test(t, func(t *testing.T) {
 			start := time.Now()
 			limit := newThrottle(func() uint64 { return uint64(growth * time.Since(start).Seconds()) })
 			time.Sleep(time.Second)
@@ -26,7 +27,7 @@ func TestThrottleTightensWithLoad(t *testing.T) {
 }
 
 func TestThrottleRefusesALongQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		limit := newThrottle(func() uint64 { return 0 })
 		limit.charge(10 * busyRate)
 		if start := time.Now(); limit.wait(context.Background(), storedTileCost) || time.Since(start) > 0 {

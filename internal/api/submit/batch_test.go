@@ -4,14 +4,14 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 func TestConcurrentCallersShareBatchesAndGetTheirOwnErrors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const callerCount = 100
 		expected := map[*state.Input]error{}
 		for range callerCount {

@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -18,6 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -105,7 +105,7 @@ func TestCensorshipDropsInlineInputsAndManifestQCs(t *testing.T) {
 }
 
 func TestBatchFloodCertifiesForgedRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		received := make(chan wire.Message, 16)
 		behavior, chain := newBehavior(t, faults.Fault{Kind: faults.BatchFlood, Rate: 1000}, func(to certificate.MemberID, message wire.Message) {
 			if to == 1 {
@@ -170,7 +170,7 @@ func TestCorruptRelayedAltersAnotherMembersBatch(t *testing.T) {
 }
 
 func TestSlowRelayedDelaysOnlyOtherMembersBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		var delay time.Duration
 		start := time.Now()
 		behavior, _ := newBehavior(t, faults.Fault{Kind: faults.SlowRelayed, DelayMilliseconds: 40}, func(certificate.MemberID, wire.Message) {
@@ -187,7 +187,7 @@ func TestSlowRelayedDelaysOnlyOtherMembersBatches(t *testing.T) {
 }
 
 func TestFloodSendsEveryKindWithinItsBandwidth(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const kindCount = 14
 		var secondsWithMessages [kindCount]bool
 		byteCount := 0
@@ -211,7 +211,7 @@ func TestFloodSendsEveryKindWithinItsBandwidth(t *testing.T) {
 }
 
 func TestResponseFaultsAndClockSkew(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		behavior, _ := newBehavior(t, faults.Fault{}, nil)
 		behavior.SetFaults([]faults.Fault{
 			{Kind: faults.CorruptResponses}, {Kind: faults.SlowResponses, DelayMilliseconds: 2000}, {Kind: faults.ClockSkew, SkewMilliseconds: -5000},

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -18,6 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 const (
@@ -116,7 +116,7 @@ func TestShortCatchUpSkipsASegmentThatNoPeerServes(t *testing.T) {
 
 // Each peer waits for a stalled archive when it is asked for old blocks.
 func TestCatchUpSoonSkipsASegmentAtWhichAllPeersStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 4).Grow(2000)
 		local, network, startTime := h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag), newNetwork(t, h.Source), time.Now()
 		network.responseTimeout = defaultResponseTimeout

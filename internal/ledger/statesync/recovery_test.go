@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -20,6 +19,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 func (n *network) setAllBehaviors(answer behavior) {
@@ -37,7 +37,7 @@ func startFromSnapshot(t *testing.T, h *ledgertest.History, fileSystem disk.FS) 
 }
 
 func TestBackfillResumesAfterEachBrokenConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 4).Grow(500)
 		local, network := startFromSnapshot(t, h, memdisk.New(1)), newNetwork(t, h.Source)
 		network.setAllBehaviors(overrideRequest(requestFrames, func(stream net.Conn, _ request, honest [][]byte) {
@@ -52,7 +52,7 @@ func TestBackfillResumesAfterEachBrokenConnection(t *testing.T) {
 }
 
 func TestRepairKeepsItsRelaxedLimits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 4).Grow(500)
 		local, network := startFromSnapshot(t, h, memdisk.New(1)), newNetwork(t, h.Source)
 		network.setAllBehaviors(func(stream net.Conn, _ request, honest [][]byte) {
@@ -83,7 +83,7 @@ func (stalledSource) ReadFrames(ctx context.Context, _, _ uint64) iter.Seq2[[]by
 }
 
 func TestStalledArchiveCostsOneTimeoutAfterTheStateIsRestored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 4).Grow(500)
 		local, network, startTime := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag), newNetwork(t, h.Source), time.Now()
 		local.Store.SetArchive(stalledSource{}, local.VerifyLinkedQC)
@@ -99,7 +99,7 @@ func TestStalledArchiveCostsOneTimeoutAfterTheStateIsRestored(t *testing.T) {
 func TestLateSnapshotEndsTheDownloadOfTheHistory(t *testing.T) {
 	for name, hasState := range map[string]bool{"bulk catch-up": true, "replay from genesis": false} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				h, fileSystem := ledgertest.NewHistory(t, 4).Grow(500), memdisk.New(1)
 				endHeight := startFromSnapshot(t, h, fileSystem).Store.Gaps()[0].LastHeight
 				require.NoError(t, fileSystem.Remove(path.Join(ledgertest.DataDirectory, ledger.SnapshotName)))

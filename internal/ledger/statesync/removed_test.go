@@ -8,13 +8,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // newShrunkClient returns a client that reaches the latest membership in staying, and the members that it lost in removed.
@@ -29,7 +29,7 @@ func newShrunkClient(local *ledger.Ledger, staying, removed *network) *Client {
 func TestRemovedMembersServeTheLogUpToTheirRemoval(t *testing.T) {
 	for name, snapshotLag := range map[string]uint64{"blocks": ledgertest.NoSnapshotLag, "snapshot and backfill": ledgertest.TestSnapshotLag} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				h := ledgertest.NewHistory(t, 13).Grow(200).RotateKeys(6).RotateKeys(4).Grow(0)
 				local, staying := openCurrentLedger(t, h, memdisk.New(1), 0, snapshotLag), openCurrentLedger(t, h, memdisk.New(2), 0, snapshotLag)
 				client := newShrunkClient(local, newNetwork(t, staying), newNetwork(t, h.Source))
@@ -44,7 +44,7 @@ func TestRemovedMembersServeTheLogUpToTheirRemoval(t *testing.T) {
 }
 
 func TestRetiringMembersStaySourcesAfterFurtherChanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 7).Grow(300).RotateKeys(4).Grow(10).RotateKeys(4).Grow(10)
 		localDisk := h.SourceDisk.Clone(1)
 		require.NoError(t, localDisk.Remove(ledgertest.GetSegmentPath(t, localDisk, len(h.Source.Store.ListSealed())-2)))
@@ -78,7 +78,7 @@ func TestRetiringMembersAreThoseSinceTheVerifiedMembership(t *testing.T) {
 }
 
 func TestRemovedMembersServeASealThatAMemberWithholds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 13).Grow(5).RotateKeys(6).RotateKeys(4).Grow(0)
 		local, staying := openCurrentLedger(t, h, memdisk.New(1), 0, ledgertest.NoSnapshotLag), newNetwork(t, h.Source)
 		staying.setAllBehaviors(func(stream net.Conn, r request, honest [][]byte) {
@@ -93,7 +93,7 @@ func TestRemovedMembersServeASealThatAMemberWithholds(t *testing.T) {
 }
 
 func TestRemovedMembersAreNotDialedIfMembersServeTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 13).Grow(5).RotateKeys(6).RotateKeys(4).Grow(0)
 		local := openCurrentLedger(t, h, memdisk.New(1), 0, ledgertest.NoSnapshotLag)
 		client := newNetwork(t, h.Source).newClient(local)
@@ -109,7 +109,7 @@ func TestRemovedMembersAreNotDialedIfMembersServeTheLog(t *testing.T) {
 func TestHistoryForgedByRemovedMembersIsNotStored(t *testing.T) {
 	for name, isSealReported := range map[string]bool{"forged tip": false, "genuine tip": true} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				h := ledgertest.NewHistory(t, 13)
 				removed := newNetwork(t, serveForgedHistory(t, h, h.Chain.Fork(), 30).ledger)
 				genuine := NewServer(h.Grow(20).RotateKeys(6).RotateKeys(4).Source, 1<<40)
@@ -134,7 +134,7 @@ func TestHistoryForgedByRemovedMembersIsNotStored(t *testing.T) {
 
 // Only f members serve the segments below the lost one. All removed members agree with them.
 func TestRemovedMembersConfirmNoFrameBelowALostSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const lostIndex = 3
 		h := ledgertest.NewHistory(t, 7).Grow(300).RotateKeys(4).Grow(10)
 		peerDisk, localDisk, segments := h.SourceDisk.Clone(1), h.SourceDisk.Clone(2), h.Source.Store.ListSealed()

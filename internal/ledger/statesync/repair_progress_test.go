@@ -3,10 +3,10 @@ package statesync
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // newClientWithTwoGaps returns a client that lacks two segments. Its peers close the stream
@@ -24,7 +24,7 @@ func newClientWithTwoGaps(t *testing.T, h *ledgertest.History) *Client {
 }
 
 func TestTwoRepairsKeepTheirProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		h := ledgertest.NewHistory(t, 4).Grow(400)
 		client := newClientWithTwoGaps(t, h)
 		require.Equal(t, "the number of gaps", len(client.ledger.Store.Gaps()), 2)

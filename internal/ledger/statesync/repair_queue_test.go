@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger"
@@ -17,6 +16,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // lostSegmentCount segments after the first are damaged on every member of a lossFixture.
@@ -75,7 +75,7 @@ func (f *lossFixture) measureRepair(gap logstore.Gap, limit time.Duration) time.
 
 func TestLostSegmentsDoNotDelayANewRepair(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const limit = 2 * time.Second
 		f := newLossFixture(t)
 		f.startRepairs()
@@ -94,7 +94,7 @@ func TestLostSegmentsDoNotDelayANewRepair(t *testing.T) {
 
 func TestAttemptsAtLostSegmentsHaveABoundedRate(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		f := newLossFixture(t)
 		f.startRepairs()
 		time.Sleep(2 * time.Minute)
@@ -109,7 +109,7 @@ func TestAttemptsAtLostSegmentsHaveABoundedRate(t *testing.T) {
 
 func TestRepairStopsAtTheEndOfItsContext(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		f := newLossFixture(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -132,7 +132,7 @@ func TestRepairStopsAtTheEndOfItsContext(t *testing.T) {
 
 func TestFailuresOfASourceExpire(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		f := newLossFixture(t)
 		// One peer stalls at the first segment. That costs its timeout, which the outage and the refusals must no longer lengthen.
 		var hasStalled atomic.Bool

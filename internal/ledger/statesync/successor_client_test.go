@@ -4,12 +4,12 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 // distantPeer is a current member that knows of no transition. A stream takes two round trips to open, and a request one.
@@ -49,7 +49,7 @@ func TestSuccessorClientKeepsOnlyASlowPeersStream(t *testing.T) {
 		"another membership": {slowRoundTrip, time.Second, false, otherCouncil, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				var client SuccessorClient
 				remote := &distantPeer{roundTrip: test.roundTrip}
 				measureRequest := func(council *certificate.Council) time.Duration {

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +30,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
 
 const (
@@ -128,7 +128,7 @@ type councilSpec struct {
 
 func runCouncil(t *testing.T, spec councilSpec, test func(*testing.T, *Council)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(chaintest.GenesisTime.Time()))
 		test(t, startCouncil(t, spec))
 	})
