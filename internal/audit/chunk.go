@@ -161,6 +161,9 @@ func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header,
 
 func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {
 	read.result.source, read.council, read.layout = name, r.config.Council(), r.layout
+	if _, isHeld := r.findHeldStart(tip); isHeld {
+		read.heldTip = tip
+	}
 	err := read.fetchFrames(ctx, source, chunkTimeout*time.Duration(r.config.WorkerCount))
 	if err == nil {
 		err = r.authenticateHeader(ctx, tip, read.certified)
@@ -196,6 +199,8 @@ type chunkRead struct {
 	mode       readMode
 	council    *certificate.Council
 	layout     segment.Layout
+	// heldTip, if not nil, is authentic without a QC, which may be in a deleted segment.
+	heldTip *certificate.Header
 
 	// frames are encoded, for locateFault. frame is the last of them.
 	frames [][]byte
@@ -284,6 +289,9 @@ func (c *chunkRead) addFrame(data []byte) error {
 	if frame.Certified != nil && frame.Certified.Header.Height >= c.start {
 		c.certified = frame.Certified
 	}
+	if c.heldTip != nil && frame.Last == *c.heldTip {
+		c.certified = &certificate.CertifiedHeader{Header: *c.heldTip}
+	}
 	return nil
 }
 
@@ -317,6 +325,10 @@ func (c *chunkRead) addBlock(block *certificate.Block) {
 // must also be a prefix of the tip's, which authenticates only the entries.
 func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header, certified *certificate.CertifiedHeader) error {
 	council, header := r.config.Council(), &certified.Header
+	_, isHeld := r.findHeldStart(tip)
+	if isHeld && *header == *tip {
+		return nil
+	}
 	if err := verifyQC(council, certified); err != nil {
 		return err
 	}
@@ -327,6 +339,8 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 		tree := newTree(tip.LogSize, tip.Root)
 		if header.LogSize > tip.LogSize { // the keys were retired after tip was fetched
 			tree = newTree(seal.LogSize, seal.Root)
+		} else if isHeld && header.Height < tip.Height { // the frames between tip and seal may be deleted
+			seal = tip
 		}
 		if isPrefix, err := r.isPrefix(ctx, tree, seal, header); err != nil || isPrefix {
 			return err

@@ -140,7 +140,7 @@ func (e *exporter) checkSuffixRetained(ctx context.Context) error {
 		return nil //nolint:nilerr // OpenOutputFile reports the error
 	}
 	for {
-		tip, err := e.reader.fetchTipForRange(ctx, e.Filter.Range)
+		tip, err := e.reader.fetchTipOrHeldTip(ctx, e.Filter.Range)
 		if err == nil {
 			err = e.reader.checkNotDeleted(ctx, tip, e.cursor.Next.LogSize)
 		}
@@ -185,7 +185,7 @@ func (e *exporter) run(ctx context.Context) error {
 
 // exportToTip reports whether the log has grown past the end of the range.
 func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
-	tip, err := e.reader.fetchTipForRange(ctx, e.Filter.Range)
+	tip, err := e.reader.fetchTipOrHeldTip(ctx, e.Filter.Range)
 	if err != nil {
 		return false, err
 	}

@@ -106,6 +106,9 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 	if err := e.followTip(ctx, tip); err != nil {
 		return nil, err
 	}
+	if err := r.checkHeldRuns(ctx, tip, e.filter.Range); err != nil {
+		return nil, err
+	}
 	start, end, err := r.findBounds(ctx, tip, e.filter.Range)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -47,8 +48,8 @@ func (s *logStart) newDeletedError(what string) error {
 
 // startClaims holds the heights at which sources say that their logs start.
 type startClaims struct {
-	// heights is indexed by member ID, and nil until the member has served a valid tip. A Source has index 0.
-	heights [certificate.MaxMemberCount]atomic.Pointer[uint64]
+	// claims is indexed by member ID, and nil until the member has served a valid tip. A Source has index 0.
+	claims  [certificate.MaxMemberCount]atomic.Pointer[sourceClaim]
 	current atomic.Pointer[logStart]
 	warning sync.Once
 
@@ -61,11 +62,17 @@ type startClaims struct {
 	invalidHeights, reportedHeights [certificate.MaxMemberCount]uint64
 }
 
-// startClaim is the height at which the source with id says that its log starts.
-type startClaim struct {
-	id     certificate.MemberID
-	name   string
+// sourceClaim is the height from which a source says that it has every block, and the ranges that it holds before that.
+type sourceClaim struct {
 	height uint64
+	held   []segment.HeightRange
+}
+
+// startClaim is the claim of the source with id.
+type startClaim struct {
+	id   certificate.MemberID
+	name string
+	sourceClaim
 }
 
 // getStart returns the result of the last findStart.
@@ -77,8 +84,11 @@ func (r *Reader) getStart() logStart {
 }
 
 // findStart returns the start of the retained log, which never decreases. A claim
-// without a proof is ignored, so that the entries which it omits count as missing.
+// without a proof is ignored, so that the entries which it omits count as missing. For the tip of a held run, it returns the run's start.
 func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logStart, error) {
+	if start, isHeld := r.findHeldStart(tip); isHeld {
+		return start, nil
+	}
 	r.starts.mutex.Lock()
 	defer r.starts.mutex.Unlock()
 	if r.readClock().Sub(r.starts.unprovedAt) >= startRetryInterval {
@@ -89,8 +99,7 @@ func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logSta
 		if len(claims) == 0 {
 			return r.getStart(), nil
 		}
-		// If at most 2f members have answered, the median is still the claim of a majority.
-		selected := claims[min(r.config.Council().Membership().FaultLimit(), (len(claims)-1)/2)]
+		selected := claims[r.countToleratedClaims(len(claims))]
 		if selected.height <= r.getStart().Height || selected.height == r.starts.unprovedHeight {
 			r.warnOfLaterClaims(claims, max(selected.height, r.getStart().Height))
 			return r.getStart(), nil
@@ -114,12 +123,17 @@ func (r *Reader) findStart(ctx context.Context, tip *certificate.Header) (logSta
 	}
 }
 
-// listClaims returns the valid claims of the Source or of the current members, from the lowest.
+// countToleratedClaims returns how many of claimCount claims may be false. If at most 2f members have answered, that is a minority.
+func (r *Reader) countToleratedClaims(claimCount int) int {
+	return min(r.config.Council().Membership().FaultLimit(), (claimCount-1)/2)
+}
+
+// listClaims returns the valid claims of the Source or of the current members, from the lowest. It needs r.starts.mutex.
 func (r *Reader) listClaims(tip *certificate.Header) (claims []startClaim) {
 	addClaim := func(id certificate.MemberID, source logSource) {
-		height := r.starts.heights[id].Load()
-		if height != nil && *height <= tip.Height && (*height == 0 || *height != r.starts.invalidHeights[id]) {
-			claims = append(claims, startClaim{id, source.String(), *height})
+		claim := r.starts.claims[id].Load()
+		if claim != nil && claim.height <= tip.Height && (claim.height == 0 || claim.height != r.starts.invalidHeights[id]) {
+			claims = append(claims, startClaim{id, source.String(), *claim})
 		}
 	}
 	if r.config.Source != nil {
@@ -153,9 +167,8 @@ func (r *Reader) checkDeletionReports(failures []error) error {
 	return fmt.Errorf("%w (%s)", errDeletionRace, reports[0].Error())
 }
 
-// verifyStart checks with a snapshot of any source that the first entry from height on has expired. It uses that
-// entry's own time, since retired keys can forge the time of a header.
-func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, height uint64, checksBoundary bool) (start logStart, err error) {
+// readStart returns the logStart at height, without its expiryTime. It uses the first entry's own time, since retired keys can forge the time of a header.
+func (r *Reader) readStart(ctx context.Context, tip *certificate.Header, height uint64, checksBoundary bool) (start logStart, err error) {
 	first, err := r.readChunk(ctx, tip, height, height+1, readMode{keepsFrames: checksBoundary})
 	if err != nil {
 		return start, err
@@ -171,7 +184,15 @@ func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, heigh
 	if err != nil {
 		return start, err
 	}
-	start.position, start.firstTime = first.start, summary.Time
+	return logStart{position: first.start, firstTime: summary.Time}, nil
+}
+
+// verifyStart checks with a snapshot of any source that the first entry from height on has expired.
+func (r *Reader) verifyStart(ctx context.Context, tip *certificate.Header, height uint64, checksBoundary bool) (logStart, error) {
+	start, err := r.readStart(ctx, tip, height, checksBoundary)
+	if err != nil {
+		return start, err
+	}
 	newest, err := r.findExpirySnapshot(ctx, tip, height, start.firstTime)
 	if err != nil {
 		return start, err

@@ -38,8 +38,8 @@ type memberSource struct {
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
 	receivedSize *atomic.Int64
 	onLogTime    func(certificate.MemberID, string)
-	// startHeight, if not nil, takes the value of segment.LogStartHeader.
-	startHeight *uint64
+	// claim, if not nil, takes the values of segment.LogStartHeader and segment.LogHeldHeader.
+	claim *sourceClaim
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
@@ -80,8 +80,9 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	}
 	if response.StatusCode == http.StatusOK {
 		m.onLogTime(m.id, response.Header.Get(segment.LogTimeHeader))
-		if m.startHeight != nil {
-			*m.startHeight, _ = strconv.ParseUint(response.Header.Get(segment.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
+		if m.claim != nil {
+			m.claim.height, _ = strconv.ParseUint(response.Header.Get(segment.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
+			m.claim.held = segment.ParseHeightRanges(response.Header.Get(segment.LogHeldHeader))
 		}
 		return response.Body, nil
 	}

@@ -37,8 +37,11 @@ func (m *Mirror) selectStart(ctx context.Context, tip *certificate.Header) error
 	}
 	start, err := m.reader.findStart(ctx, tip)
 	m.manifest.StartHeight = start.Height
+	if err != nil {
+		return err
+	}
 	m.reader.warnIfDeleted(start, logrecord.Range{})
-	return err
+	return m.reader.checkHeldRuns(ctx, tip, logrecord.Range{})
 }
 
 // findFirstParent returns the header before the mirror's first block, which is zero at the genesis.

@@ -115,7 +115,7 @@ func NewCertifiedInclusion(proof *certificate.Certificate) *Inclusion {
 
 // ReadEntry returns the verified entry at index.
 func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
-	tip, err := r.fetchTipForRange(ctx, logrecord.Range{ToIndex: index + 1})
+	tip, err := r.fetchTipOrHeldTip(ctx, logrecord.Range{FromIndex: index, ToIndex: index + 1})
 	if err != nil {
 		return nil, err
 	}

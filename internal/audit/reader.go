@@ -115,6 +115,7 @@ type Reader struct {
 	// progressTimeout bounds the wait for a new block.
 	progressTimeout time.Duration
 	starts          startClaims
+	held            heldRuns
 	receivedSizes   [certificate.MaxMemberCount]atomic.Int64
 	// snapshotDiscontinuityIndex is that of the snapshot with the roots of the search index.
 	snapshotDiscontinuityIndex atomic.Uint64
@@ -150,6 +151,7 @@ func NewReader(config Config) *Reader {
 		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog, scrubEntryCount: defaultScrubEntryCount,
 		failureCounts: make(map[string]int), layout: cmp.Or(config.Layout, segment.DefaultLayout), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays, maxLogLead: defaultMaxLogLead, progressTimeout: defaultProgressTimeout,
+		held: heldRuns{byHeights: make(map[segment.HeightRange]*heldRun)},
 	}
 }
 

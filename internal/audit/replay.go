@@ -57,7 +57,7 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if progress == nil {
 		progress = new(cursor)
 	}
-	tip, err := r.fetchTipForRange(ctx, options.Range)
+	tip, err := r.fetchTipOrHeldTip(ctx, options.Range)
 	if err != nil {
 		return nil, err
 	}
@@ -140,9 +140,12 @@ func (r *Reader) findReplayBounds(ctx context.Context, tip *certificate.Header, 
 	if err != nil || progress.Next.Height > 0 {
 		return start, end, err
 	}
-	retained := r.getStart()
+	retained, err := r.findStart(ctx, tip)
+	if err != nil {
+		return start, end, err
+	}
 	if options.Full && retained.Height > 0 {
-		start, err = r.skipToBase(ctx, tip, start)
+		start, err = r.skipToBase(ctx, tip, retained, start)
 		if err != nil {
 			return start, end, err
 		}
@@ -159,8 +162,8 @@ func (r *Reader) findReplayBounds(ctx context.Context, tip *certificate.Header, 
 }
 
 // skipToBase returns the first position from start on that has a state, in a log whose genesis is deleted.
-func (r *Reader) skipToBase(ctx context.Context, tip *certificate.Header, start position) (position, error) {
-	base, err := r.findBase(ctx, tip, r.getStart())
+func (r *Reader) skipToBase(ctx context.Context, tip *certificate.Header, retained logStart, start position) (position, error) {
+	base, err := r.findBase(ctx, tip, retained)
 	if err != nil || base.LogSize < start.LogSize {
 		return start, err
 	}

@@ -181,7 +181,7 @@ type reporter struct {
 // After those come the requests that were made before the range, and reviewed,
 // decided or used in it. A second scan reads them, from the earliest on.
 func (r *Reader) Report(ctx context.Context, filter logrecord.Filter, yield func(*ReportRow) bool) (Coverage, error) {
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchReportTip(ctx, filter.Range)
 	if err != nil {
 		return Coverage{}, err
 	}
@@ -198,6 +198,15 @@ func (r *Reader) reportWithQuery(ctx context.Context, tip *certificate.Header, f
 	earlierCoverage, err := r.scanReport(ctx, tip, &reporter{filter: filter, query: query, yield: yield, selectedKeys: report.earlierKeys})
 	coverage.IsStale = coverage.IsStale || earlierCoverage.IsStale
 	return coverage, err
+}
+
+// fetchReportTip returns the end of the log that has selection. A row depends on the entries after selection too.
+func (r *Reader) fetchReportTip(ctx context.Context, selection logrecord.Range) (*certificate.Header, error) {
+	tip, err := r.FetchTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.selectHeldTip(ctx, tip, selection)
 }
 
 // scanReport emits the rows of the requests that were made in the range of report.filter.

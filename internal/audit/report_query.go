@@ -31,7 +31,7 @@ func newResourceQuery(filter logrecord.Filter) searchindex.Query {
 // ReportAll is Report for a caller that takes every row. With Filter.Principal it uses the
 // search index where that is faster, and then yields the first row only after a first pass.
 func (r *Reader) ReportAll(ctx context.Context, filter logrecord.Filter, yield func(*ReportRow) bool) (Coverage, error) {
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchReportTip(ctx, filter.Range)
 	if err != nil {
 		return Coverage{}, err
 	}
@@ -81,7 +81,11 @@ func (r *Reader) widenByRowLifetime(ctx context.Context, tip *certificate.Header
 	if err := errors.Join(firstErr, lastErr); err != nil {
 		return start, end, err
 	}
-	wide, retained := logrecord.Range{Since: firstTime.Add(-maxRowLifetime), Until: lastTime.Add(maxRowLifetime)}, r.getStart()
+	retained, err := r.findStart(ctx, tip)
+	if err != nil {
+		return start, end, err
+	}
+	wide := logrecord.Range{Since: firstTime.Add(-maxRowLifetime), Until: lastTime.Add(maxRowLifetime)}
 	if retained.firstTime.Time().Before(wide.Since) {
 		return r.findBounds(ctx, tip, wide)
 	}

@@ -21,12 +21,33 @@ func (r *Reader) Search(ctx context.Context, filter logrecord.Filter, yield func
 	if err != nil {
 		return Coverage{}, err
 	}
-	start, end, err := r.findBounds(ctx, tip, filter.Range)
+	runs, err := r.listHeldRuns(ctx, tip, filter.Range)
 	if err != nil {
 		return Coverage{}, err
 	}
 	coverage := r.checkCoverage(ctx, tip, filter.Range)
-	err = r.newLinker(&filter).scanRecords(ctx, tip, start, end, newReadMode(&filter), func(records []logrecord.Record, _ *chunk) func() error {
+	r.warnOfDeletedRanges(runs)
+	for _, run := range runs {
+		if err == nil {
+			err = r.searchUpTo(ctx, run.tip, &filter, yield)
+		}
+	}
+	if err == nil {
+		err = r.searchUpTo(ctx, tip, &filter, yield)
+	}
+	if errors.Is(err, errScanStopped) {
+		err = nil
+	}
+	return coverage, err
+}
+
+// searchUpTo searches the log that ends at tip. It returns errScanStopped once yield returns false.
+func (r *Reader) searchUpTo(ctx context.Context, tip *certificate.Header, filter *logrecord.Filter, yield func(logrecord.Record) bool) error {
+	start, end, err := r.findBounds(ctx, tip, filter.Range)
+	if err != nil {
+		return err
+	}
+	return r.newLinker(filter).scanRecords(ctx, tip, start, end, newReadMode(filter), func(records []logrecord.Record, _ *chunk) func() error {
 		records = filter.SelectRecords(records)
 		return func() error {
 			for _, record := range records {
@@ -37,8 +58,4 @@ func (r *Reader) Search(ctx context.Context, filter logrecord.Filter, yield func
 			return nil
 		}
 	})
-	if errors.Is(err, errScanStopped) {
-		err = nil
-	}
-	return coverage, err
 }

@@ -46,13 +46,25 @@ func newReadMode(f *logrecord.Filter) readMode {
 
 // indexedSegment is a segment whose search index the log has certified.
 type indexedSegment struct {
-	startHeight, entryCount uint64
-	root                    certificate.Hash
+	startHeight, endHeight, entryCount uint64
+	root                               certificate.Hash
 }
 
 // listIndexedSegments returns those between two positions. Without a recent snapshot, it returns fewer or none.
-func (r *Reader) listIndexedSegments(ctx context.Context, tip *certificate.Header, start, end position) (segments []indexedSegment, _ error) {
-	if end.LogSize-start.LogSize < minIndexedSegmentCount<<r.layout.SegmentBits || r.config.Source != nil && !r.config.Source.hasSearchIndex() {
+func (r *Reader) listIndexedSegments(ctx context.Context, tip *certificate.Header, start, end position) ([]indexedSegment, error) {
+	// A held run may have no snapshot.
+	if _, isHeld := r.findHeldStart(tip); isHeld || end.LogSize-start.LogSize < minIndexedSegmentCount<<r.layout.SegmentBits {
+		return nil, nil
+	}
+	segments, err := r.listCertifiedSegments(ctx, tip)
+	return slices.DeleteFunc(segments, func(indexed indexedSegment) bool {
+		return indexed.startHeight < start.Height || indexed.endHeight > end.Height
+	}), err
+}
+
+// listCertifiedSegments returns every segment that has a root in a recent snapshot, also the deleted ones.
+func (r *Reader) listCertifiedSegments(ctx context.Context, tip *certificate.Header) (segments []indexedSegment, _ error) {
+	if r.config.Source != nil && !r.config.Source.hasSearchIndex() {
 		return nil, nil
 	}
 	snapshot, err := r.findSnapshotBefore(ctx, tip, tip.LogSize)
@@ -66,8 +78,8 @@ func (r *Reader) listIndexedSegments(ctx context.Context, tip *certificate.Heade
 	r.snapshotDiscontinuityIndex.Store(machine.Directory().GetDiscontinuityIndex())
 	var height, index uint64
 	for _, certified := range machine.Directory().ListSearchRoots() {
-		if certified.Root != (certificate.Hash{}) && height >= start.Height && certified.EndHeight <= end.Height {
-			segments = append(segments, indexedSegment{height, certified.EndIndex - index, certified.Root})
+		if certified.Root != (certificate.Hash{}) {
+			segments = append(segments, indexedSegment{height, certified.EndHeight, certified.EndIndex - index, certified.Root})
 		}
 		height, index = certified.EndHeight, certified.EndIndex
 	}

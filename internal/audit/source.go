@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"maps"
 	"os"
@@ -52,7 +53,9 @@ type sourceVersion struct {
 	// endErr, if not nil, says why a mirror's last frame is unknown. It fails every read that reaches beyond tip.
 	endErr error
 	// startHeight is where the files say that the log starts, which a Reader verifies.
-	startHeight  uint64
+	startHeight uint64
+	// held has the segments before startHeight.
+	held         []segment.HeightRange
 	getSnapshots func() logstore.KeptSnapshots
 	// modifiedAt is the time of the last change in the directory that lists the files.
 	modifiedAt time.Time
@@ -108,6 +111,7 @@ func (s *Source) refresh() error {
 	}
 	next.SetArchive(s.archive, next.council.VerifyQC)
 	next.startHeight = s.findStartHeight(next)
+	next.held = next.ListRangesBefore(next.startHeight)
 	next.getSnapshots = sync.OnceValue(func() logstore.KeptSnapshots { return next.listSnapshots(s.path) })
 	if err := next.selectTip(); err != nil {
 		next.Close()
@@ -247,7 +251,8 @@ func (s *Source) convertError(err error) error {
 		return err
 	}
 	stored, _ := logstore.ReadCopyStart(s.path, s.pinned.ID())
-	if version := s.current.Load(); version != nil && stored.BlockCount > version.startHeight && damage.Index < stored.LogSize {
+	version := s.current.Load()
+	if version != nil && damage.Index < stored.LogSize && (stored.BlockCount > version.startHeight || errors.Is(damage, fs.ErrNotExist)) {
 		return fmt.Errorf("%w (%s now starts at index %d)", errDeletionRace, s.path, stored.LogSize)
 	}
 	return &Fault{Source: s.path, Index: damage.Index, Cause: damage.Error()}

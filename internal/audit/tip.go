@@ -34,7 +34,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Rang
 	if source := r.config.Source; source != nil {
 		err := source.refresh()
 		version := source.current.Load()
-		r.starts.heights[0].Store(&version.startHeight)
+		r.recordClaim(0, version.startHeight, version.held)
 		if last := &version.tip.Header; version.endErr != nil && !selection.IsEndedBy(last.LogSize, last.Time) {
 			return nil, fmt.Errorf("%w; only the entries before index %d are readable", version.endErr, last.LogSize)
 		}
@@ -57,7 +57,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Rang
 
 // fetchTipFrom returns the verified tip of member, and records where the member says that its log starts.
 func (r *Reader) fetchTipFrom(ctx context.Context, member memberSource) (*certificate.CertifiedHeader, error) {
-	member.startHeight = new(uint64)
+	member.claim = new(sourceClaim)
 	data, err := member.fetch(ctx, "tip", maxTipSize)
 	if err != nil {
 		return nil, err
@@ -72,6 +72,6 @@ func (r *Reader) fetchTipFrom(ctx context.Context, member memberSource) (*certif
 	} else if err := certificate.NewVerifier(council).VerifyHeader(&tip); err != nil {
 		return nil, err
 	}
-	r.starts.heights[member.id].Store(member.startHeight)
+	r.recordClaim(member.id, member.claim.height, member.claim.held)
 	return &tip, nil
 }

@@ -124,7 +124,7 @@ func QualifyRemoval(findings []Finding, retention client.Retention, now time.Tim
 		if finding.Check == "removal" && finding.Level == LevelOK {
 			findings[i].Level = LevelWarning
 			findings[i].Message = "the members have verified their logs, but a legal hold, a notice or a longer retention covers expired entries that they may have deleted; " +
-				"keep the disk of a removed machine whose bulwark_log_start_index was below theirs"
+				"if a removed machine had a lower bulwark_log_start_index than theirs, run it until they have fetched its segments"
 		}
 	}
 }

@@ -20,8 +20,13 @@ const (
 )
 
 // isDisplacedKey reports whether transportKey is that of a retiring machine whose address a member has.
+// While this member lacks held segments, every removed machine counts as retiring.
 func (m *member) isDisplacedKey(transportKey certificate.PublicKey) bool {
-	return slices.ContainsFunc(statesync.ListDisplacedMembers(m.ledger.Council(), m.getVerifiedSequence()), func(displaced certificate.Member) bool {
+	verifiedSequence := m.getVerifiedSequence()
+	if statesync.HasHeldPrefix(m.ledger) {
+		verifiedSequence = 0
+	}
+	return slices.ContainsFunc(statesync.ListDisplacedMembers(m.ledger.Council(), verifiedSequence), func(displaced certificate.Member) bool {
 		return displaced.TransportKey == transportKey
 	})
 }

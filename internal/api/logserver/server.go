@@ -77,7 +77,11 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	s.setLogTime(w)
-	s.setLogStart(w)
+	if start := s.setLogStart(w); start > 0 {
+		if held := s.Store.ListHeldRanges(start); len(held) > 0 {
+			w.Header().Set(segment.LogHeldHeader, segment.FormatHeightRanges(held))
+		}
+	}
 	writeBody(w, binaryContentType, "no-store", tip.Encode())
 }
 
@@ -187,10 +191,12 @@ func admitRequest(w http.ResponseWriter, r *http.Request, limit *throttle, cost 
 	return isAdmitted
 }
 
-func (s *server) setLogStart(w http.ResponseWriter) {
-	if start := s.Store.GetStart(); start.BlockCount > 0 {
-		w.Header().Set(segment.LogStartHeader, strconv.FormatUint(start.BlockCount, 10))
+func (s *server) setLogStart(w http.ResponseWriter) (startHeight uint64) {
+	startHeight = s.Store.GetStart().BlockCount
+	if startHeight > 0 {
+		w.Header().Set(segment.LogStartHeader, strconv.FormatUint(startHeight, 10))
 	}
+	return startHeight
 }
 
 func (s *server) writeStoreError(w http.ResponseWriter, err error) {

@@ -73,3 +73,28 @@ func (s *Store) ListIntactBefore(endHeight uint64, maxCount int) (intact []segme
 	}
 	return intact
 }
+
+// ListHeldRanges returns the runs of segments before startHeight that may not be deleted now, and have no known damage.
+func (s *Store) ListHeldRanges(startHeight uint64) []segment.HeightRange {
+	return s.listRangesBefore(startHeight, func(sealed SealedSegment) bool { return !s.CanDelete(sealed.End.Time) && !s.isDamaged(sealed.SegmentRange) })
+}
+
+// ListRangesBefore returns the runs of segments before startHeight.
+func (c *Copy) ListRangesBefore(startHeight uint64) []segment.HeightRange {
+	return c.store.listRangesBefore(startHeight, func(SealedSegment) bool { return true })
+}
+
+func (s *Store) listRangesBefore(endHeight uint64, isSelected func(SealedSegment) bool) (ranges []segment.HeightRange) {
+	for _, sealed := range s.ListSealed() {
+		switch last := len(ranges) - 1; {
+		case sealed.End.BlockCount > endHeight:
+			return ranges
+		case !isSelected(sealed):
+		case last >= 0 && ranges[last].End == sealed.Start.BlockCount:
+			ranges[last].End = sealed.End.BlockCount
+		default:
+			ranges = append(ranges, segment.HeightRange{Start: sealed.Start.BlockCount, End: sealed.End.BlockCount})
+		}
+	}
+	return ranges
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
@@ -18,10 +19,10 @@ const maxHeldGapCount = 8
 var errPostponed = fmt.Errorf("the held segments await a repair or free disk space: %w", segment.ErrUnavailable)
 
 // FetchHeld restores the expired segments that a legal hold, a notice or a raised retention covers, from the archive and from
-// every member and retiring machine that still has some. Each is verified, so one source is enough, and a false offer only costs
+// every member and removed machine that still has some. Each is verified, so one source is enough, and a false offer only costs
 // time. After nil, no source that answered has served more. If a repair or SelectRepairable postpones the work, the error is logstore.IsMissing.
 func (c *Client) FetchHeld(ctx context.Context) error {
-	if !c.hasHeldPrefix() {
+	if !HasHeldPrefix(c.ledger) {
 		return nil
 	}
 	if !c.ledger.HasState() || len(c.ledger.Store.Gaps()) > 0 {
@@ -36,7 +37,7 @@ func (c *Client) FetchHeld(ctx context.Context) error {
 			return err
 		}
 	}
-	if !c.hasHeldPrefix() {
+	if !HasHeldPrefix(c.ledger) {
 		return nil
 	}
 	for _, source := range c.listReachablePeers(ctx) {
@@ -47,16 +48,17 @@ func (c *Client) FetchHeld(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// hasHeldPrefix reports whether a source could supply a segment, or the Merkle nodes by which the start moves back.
-func (c *Client) hasHeldPrefix() bool {
-	limit := c.ledger.GetDeletionLimit()
-	return c.ledger.Store.GetStart().Time > limit || len(c.ledger.Store.ListHeldGaps(limit)) > 0
+// HasHeldPrefix reports whether a source could supply local with a held segment, or with the Merkle nodes by which its start moves back.
+func HasHeldPrefix(local *ledger.Ledger) bool {
+	limit := local.GetDeletionLimit()
+	return local.Store.GetStart().Time > limit || len(local.Store.ListHeldGaps(limit)) > 0
 }
 
-// listReachablePeers dials the members and the retiring machines concurrently, so that those that are down cost one timeout together.
+// listReachablePeers dials the members and all removed machines concurrently, so that those that are down cost one timeout together.
 func (c *Client) listReachablePeers(ctx context.Context) []*peer {
 	peers := newPeerSet(&c.config)
-	peers.selectRemovedSources(0)
+	// A verification does not wait for a removed machine that is down, so that one may still have the only copy.
+	peers.selectRemovedSourcesSince(0, 0)
 	records := peers.leaseMatching(func(*peer) bool { return true })
 	reachable := make([]*peer, len(records))
 	var group sync.WaitGroup

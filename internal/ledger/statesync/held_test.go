@@ -196,6 +196,18 @@ func TestMemberFetchesHeldEntriesFromARetiringMachine(t *testing.T) {
 	t.Parallel()
 	f := newHeldFixture(t, ledgertest.NewHistory(t, 7), placeHold)
 	f.RotateKeys(4).GrowKept(20)
+	f.checkFetchFromRemovedKeeper(t)
+}
+
+func TestMemberFetchesHeldEntriesFromAMachineThatWasDownDuringTheVerification(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 7), placeHold)
+	f.RotateKeys(4).GrowKept(20).VerifyMembership()
+	require.Equal(t, "the verified sequence", f.Source.Machine.Directory().GetVerifiedSequence(), 1)
+	f.checkFetchFromRemovedKeeper(t)
+}
+
+func (f *heldFixture) checkFetchFromRemovedKeeper(t *testing.T) {
 	client, keeperNetwork := newNetwork(t, f.Source).newClient(f.Source), newNetwork(t, f.keeper)
 	client.config.OpenRemovedMemberStream = func(ctx context.Context, to certificate.Member) (net.Conn, error) {
 		if to.ID != 6 {

@@ -52,10 +52,15 @@ func ListDisplacedMembers(council *certificate.Council, verifiedSequence uint64)
 
 // selectRemovedSources makes the retiring members that may hold height sources, and no other removed ones.
 func (s *peerSet) selectRemovedSources(height uint64) {
+	s.selectRemovedSourcesSince(s.config.Ledger.Machine.Directory().GetVerifiedSequence(), height)
+}
+
+// selectRemovedSourcesSince is selectRemovedSources as if verifiedSequence were the last verified membership.
+func (s *peerSet) selectRemovedSourcesSince(verifiedSequence, height uint64) {
 	if s.config.OpenRemovedMemberStream == nil {
 		return
 	}
-	council, verifiedSequence := s.config.Ledger.Council(), s.config.Ledger.Machine.Directory().GetVerifiedSequence()
+	council := s.config.Ledger.Council()
 	removed := listRetiringMembers(council, verifiedSequence, height)
 	for _, member := range ListDisplacedMembers(council, verifiedSequence) {
 		if s.config.HasOffered != nil && s.config.HasOffered(member.TransportKey) {

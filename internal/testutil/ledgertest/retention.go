@@ -76,3 +76,14 @@ func (h *History) CheckRetained(local *ledger.Ledger, retainedIndex uint64) {
 	_, err := local.Store.ReadHashes(segment.TileHeight, 0, h.Chain.Tip.LogSize>>segment.TileHeight)
 	require.NoError(h.test, err)
 }
+
+// VerifyMembership commits each member's statement that it has verified its whole log.
+func (h *History) VerifyMembership() *History {
+	directory := h.Builder.Directory()
+	var statements []*state.Input
+	for _, member := range directory.Membership().Members() {
+		statements = append(statements, state.NewStatementInput(h.Chain.Sign(member.ID, directory.MakeLogVerification(member.ID, true))))
+	}
+	h.commitInputs(BlockInterval, statements)
+	return h.Grow(0)
+}
