@@ -15,8 +15,9 @@ the verification of a membership. A parent hash or a [search root](lost-segment-
 | **Ranges that are no gap, and that each source is asked for once a pass** | Chosen. A false offer costs one timeout, and the minimum index falls only after the segments are stored. |
 | Move the start without the Merkle nodes of its tiles | A later deletion needs those of the upper levels, and would never find them. Such a segment stays before the start. |
 
-**What remains.** A retiring machine that is down during the verification is not asked again, since waiting for it would let a dead machine block every later change. `doctor` still warns of that.
-Segments that stay before the start are kept and copied, but audit commands skip them: `TestAuditReadsHeldSegmentsBeforeTheStart` is an expected failure.
+The verification does not wait for a retiring machine that is down, since a dead one would block every later change. The first fix therefore never asked it. The search for held segments now asks every machine of every
+earlier membership, which costs one dial each in 10 minutes while a member lacks such segments: `TestMemberFetchesHeldEntriesFromAMachineThatWasDownDuringTheVerification`.
+[Audits](../audit/audits-skip-held-segments.md) read the segments that stay before the start.
 
 With four member processes and 4.6 million entries, three members fetched a deleted segment back from the fourth, one of them across a `kill -9`, and then served a proof and a full replay from the genesis without it.
 
