@@ -76,7 +76,9 @@ func (s *Store) ListIntactBefore(endHeight uint64, maxCount int) (intact []segme
 
 // ListHeldRanges returns the runs of segments before startHeight that may not be deleted now, and have no known damage.
 func (s *Store) ListHeldRanges(startHeight uint64) []segment.HeightRange {
-	return s.listRangesBefore(startHeight, func(sealed SealedSegment) bool { return !s.CanDelete(sealed.End.Time) && !s.isDamaged(sealed.SegmentRange) })
+	return s.listRangesBefore(startHeight, func(sealed SealedSegment) bool {
+		return !s.CanDelete(sealed.End.Time) && !s.isDamaged(sealed.SegmentRange)
+	})
 }
 
 // ListRangesBefore returns the runs of segments before startHeight.
