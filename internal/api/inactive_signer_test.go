@@ -39,6 +39,34 @@ func TestInactiveSignerGetsOnlyTheEntryOfItsOwnRetry(t *testing.T) {
 	}
 }
 
+// The block time stops in a halted council, so only the member's clock shows the expiry.
+func TestExpiredSignerGetsOnlyTheEntryOfItsOwnRetry(t *testing.T) {
+	for isHalted, expectedReason := range map[bool]bulwarkv1.Reason{false: bulwarkv1.Reason_REASON_REVOKED, true: bulwarkv1.Reason_REASON_NOT_READY} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			const lifetime = 3 * time.Second
+			f.Govern(certificate.Change{Kind: certificate.ChangeSetPeriod, Name: engineer.Principal(), Period: newPeriodFromNow(lifetime)})
+			own := f.signRequest(engineer, apitest.NewOpening(20))
+			require.Value(f.streamAll([][]byte{own.Encode()}))
+			f.IsHalted.Store(isHalted)
+			time.Sleep(lifetime)
+			if !isHalted {
+				f.Govern(newRegistration("newcomer", "engineer"))
+			}
+
+			altered := *own
+			altered.Resource += "0"
+			for name, request := range map[string]*certificate.Request{"retry": own, "other content": &altered} {
+				responses := require.Value(f.streamAll([][]byte{f.signRequest(engineer, *request).Encode()}))
+				last := responses[len(responses)-1]
+				require.Equal(t, name+": the presence of an entry", len(last.GetEntries()) > 0, request == own)
+				for _, refusal := range last.GetRefusals() {
+					require.Equal(t, name+": the refusal", refusal.GetRefusal().GetReason(), expectedReason)
+				}
+			}
+		})
+	}
+}
+
 func TestSuspendedSignerIsLimitedByCostAndLeavesOthersTheirDenials(t *testing.T) {
 	for padding, maxCount := range map[int]uint64{0: 300, 1000: 170} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -23,6 +23,16 @@ func (d *Directory) FindReader(publicKey certificate.PrincipalKey, now certifica
 	return &later, later.findKey(key.ID), true
 }
 
+// IsSignerExpiredAt reports whether FindReader finds the signer of request expired at now. It verifies no signature.
+func (d *Directory) IsSignerExpiredAt(request *certificate.Request, now certificate.Timestamp) bool {
+	principal, key, err := d.findSigner(request)
+	if err != nil || principal.transition == noTransition {
+		return false
+	}
+	principal, key, ok := d.FindReader(key.PublicKey, now)
+	return ok && max(principal.Status, key.Status) == StatusExpired
+}
+
 // FindSigner returns the principal and the key that request names, whatever their status. It verifies no signature.
 func (d *Directory) FindSigner(request *certificate.Request) (*Principal, *Key, error) {
 	return d.findSigner(request)

@@ -85,7 +85,7 @@ func (s *Service) submitAuthentic(current *listener.Call, candidates []candidate
 	}
 	errs := s.authenticator.authenticateInputs(inputs)
 	s.metrics.authenticateSeconds.Observe(time.Since(candidates[0].receivedAt).Seconds())
-	directory := s.Machine.Directory()
+	directory, councilTime := s.Machine.Directory(), s.Replica.GetTimes().Council
 	accepted := make([]*state.Input, 0, len(inputs))
 	for i := range candidates {
 		next, status := &candidates[i], admission.GetSignerStatus(directory, inputs[i].Request())
@@ -95,8 +95,8 @@ func (s *Service) submitAuthentic(current *listener.Call, candidates []candidate
 		if needsProof(directory, errs[i]) {
 			next.Input, errs[i] = s.resolveApproval(current, next, errs[i])
 		}
-		if status != state.StatusActive && !state.IsForged(errs[i]) {
-			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
+		if !state.IsForged(errs[i]) {
+			next.inactiveSubmission = newInactiveSubmission(directory, inputs[i].Request(), status, councilTime)
 		}
 		switch {
 		case isKeyError(errs[i]):
