@@ -58,6 +58,8 @@ type checker struct {
 	entries []*certificate.Entry
 	// indexes lists the entries of each request.
 	indexes map[requestKey][]uint64
+	// model has the state after the last entry.
+	model *model
 	// headers is Headers, parsed, with nil for an invalid one. validHeaders also has the valid tips.
 	headers, validHeaders []*certificate.CertifiedHeader
 }
@@ -94,8 +96,8 @@ func checkRecord(recorded *record) (*report, error) {
 	c.checkSignedRoots()
 	c.ledger.CheckConvictions(c.listEquivocators(), true, &c.Report)
 	c.checkVotesAfterDiskLoss()
-	c.checkOperations()
 	c.checkDecisions()
+	c.checkOperations()
 	return c.report, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -42,13 +41,19 @@ func (o *observation) String() string {
 }
 
 // timeline holds, for each log index, when its request was first sent and its certificate first received.
-type timeline struct{ sentAt, certifiedAt []certificate.Timestamp }
+// reachedAt is when the first certificate of that or any later index was received.
+type timeline struct{ sentAt, certifiedAt, reachedAt []certificate.Timestamp }
+
+// wasReached reports whether a client held the entry at index, or a later one, before deadline.
+func (t timeline) wasReached(index uint64, deadline certificate.Timestamp) bool {
+	return index < uint64(len(t.reachedAt)) && t.reachedAt[index] < deadline
+}
 
 func (c *checker) checkOperations() {
 	observations := make([]observation, len(c.Operations))
 	runInParallel(len(observations), func(i int) { observations[i] = c.checkCertificate(c.Operations[i]) })
 	nevers := slices.Repeat([]certificate.Timestamp{never}, len(c.Log))
-	times := timeline{nevers, slices.Clone(nevers)}
+	times := timeline{sentAt: nevers, certifiedAt: slices.Clone(nevers)}
 	for _, o := range observations {
 		if o.isLogged && !o.IsRead && !o.MustFail {
 			times.sentAt[o.indexes[0]] = min(times.sentAt[o.indexes[0]], o.SentAt)
@@ -56,6 +61,10 @@ func (c *checker) checkOperations() {
 		if o.isProven {
 			times.certifiedAt[o.Index] = min(times.certifiedAt[o.Index], o.EndedAt)
 		}
+	}
+	times.reachedAt = slices.Clone(times.certifiedAt)
+	for index := len(c.Log) - 2; index >= 0; index-- {
+		times.reachedAt[index] = min(times.reachedAt[index], times.reachedAt[index+1])
 	}
 	for i := range observations {
 		if o := &observations[i]; o.isProven || c.hasHonestResponses(o.Member) {
@@ -120,6 +129,7 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 		c.Expect(checkRefusal, o.Answer == answerRefusal, "%v was not refused", o)
 	case o.Answer == answerConflict:
 		c.Expect(checkRefusal, len(o.indexes) > 0 && !o.isLogged, "%v got a false conflict", o)
+		c.Expect(checkRefusal, !c.isCertainlyExpired(o, times), "%v got a conflict, which shows the logged request to an expired principal", o)
 	case o.IsRead && o.Answer == answerRefusal:
 		isRecent := o.Refusal == bulwarkv1.Reason_REASON_NOT_FOUND && (len(o.indexes) == 0 || !wasCertified(o.indexes[0], staleness))
 		c.Expect(checkRead, isRecent, "%v was refused with %v", o, o.Refusal)
@@ -128,11 +138,12 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 	case o.isLogged && wasCertified(o.indexes[0], 0):
 		c.Expect(checkRetry, o.isProven, "the retry of %v got no entry: %v", o, o.Refusal)
 	case o.Answer == answerRefusal:
-		// Only the requests of a suspended principal are valid and yet refused.
-		isSuspended := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && strings.HasPrefix(o.key.principal, contractorPrefix)
-		// A conflict would show the logged request, which a principal outside its period may not read.
-		isHiddenConflict := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && len(o.indexes) > 0 && c.mayBeOutsidePeriod(o)
-		c.Expect(checkRefusal, (isSuspended || isHiddenConflict) && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
+		// A conflict would show the logged request, which an inactive principal may not read. Its new requests are denied in the log.
+		isHiddenConflict := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && len(o.indexes) > 0 && c.mayBeInactive(o, times, staleness)
+		c.Expect(checkRefusal, isHiddenConflict && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
+		if c.isCertainlyExpired(o, times) {
+			c.Counts["conflicts hidden from an expired principal"]++
+		}
 	}
 }
 
@@ -150,16 +161,13 @@ func (c *checker) canLoseRefusal(during period) bool {
 
 // checkTimeline requires that each request was ordered between its submission and its certificate.
 func (c *checker) checkTimeline(times timeline) {
-	// earliestLater is when the first certificate for any later index arrived.
-	earliestLater := never
-	for index, entry := range slices.Backward(c.entries) {
+	for index, entry := range c.entries {
 		sentAt, certifiedAt := times.sentAt[index], times.certifiedAt[index]
 		if entry.Kind == certificate.EntryRequest && sentAt != never {
-			c.Expect(checkRealTimeOrder, sentAt <= earliestLater, "entry %d was sent after a later entry was certified", index)
+			c.Expect(checkRealTimeOrder, !times.wasReached(uint64(index)+1, sentAt), "entry %d was sent after a later entry was certified", index)
 			c.Expect(check.EntryTime, entry.Time >= sentAt.Add(-maxBlockSkew) && entry.Time.Add(-maxBlockSkew) <= certifiedAt,
 				"entry %d has a time %v after its submission", index, entry.Time.Sub(sentAt))
 		}
-		earliestLater = min(earliestLater, certifiedAt)
 	}
 }
 

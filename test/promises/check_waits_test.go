@@ -37,7 +37,7 @@ func newTestChecker(recorded record, events ...faults.Event) *checker {
 		eventLog = append(eventLog, listFaultEvents(testStartAt, index, fault)...)
 	}
 	recorded.StartAt, recorded.EventLogs = testStartAt, [][]faults.Event{append(eventLog, events...)}
-	return &checker{record: &recorded, report: newReport(), memberCount: 7, faultHistory: mustSucceed(buildFaultHistory(&recorded, 7))}
+	return &checker{record: &recorded, report: newReport(), memberCount: 7, model: newModel(), faultHistory: mustSucceed(buildFaultHistory(&recorded, 7))}
 }
 
 func (c *checker) hasViolation(name check.Name) bool {

@@ -71,6 +71,7 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	runRepeatedly(2*time.Second, r.registerNewcomer)
 	runRepeatedly(4*time.Second, r.enrollJoiner)
 	runRepeatedly(time.Second, r.employTemporaries)
+	runRepeatedly(time.Second, r.retryAroundExpiry)
 	runRepeatedly(time.Second, r.grantShift)
 	runRepeatedly(time.Second, r.presentForgedApproval)
 	runRepeatedly(2*time.Second, r.changeListedItems)
@@ -137,6 +138,12 @@ func (r *recorder) signRequest(signer client.Signer, request certificate.Request
 	return mustSucceed(r.clients[0].Sign(signer, request))
 }
 
+// signAltered returns a request with the ID of original and other content.
+func (r *recorder) signAltered(original certificate.Request) *certificate.Request {
+	original.Justification += " (altered)"
+	return r.signRequest(deriveSigner(original.Principal), original)
+}
+
 func (r *recorder) submitOperation(ctx context.Context, o operation, request *certificate.Request) *client.Result {
 	return r.submitWith(ctx, o, request, (*client.Client).SubmitSigned)
 }
@@ -190,8 +197,7 @@ func (r *recorder) retryEarlierRequest(ctx context.Context) {
 	switch choice := rand.IntN(5); {
 	case request == nil:
 	case choice == 0:
-		request.Justification += " (altered)"
-		r.submitOperation(ctx, operation{}, r.signRequest(deriveSigner(request.Principal), *request))
+		r.submitOperation(ctx, operation{}, r.signAltered(*request))
 	case choice <= 2:
 		r.submitOperation(ctx, operation{}, request)
 	default:

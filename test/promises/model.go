@@ -80,7 +80,11 @@ type model struct {
 	// timeLags has the last statement of each member, timeLag advances every expiry, and timeLead delays every start.
 	timeLags          map[certificate.MemberID]time.Duration
 	timeLag, timeLead time.Duration
-	pending           map[requestKey]*pendingRequest
+	// maxTimeOffset is the highest timeLag or timeLead so far.
+	maxTimeOffset time.Duration
+	// suspensions has the indexes of the entries that began and ended each suspension of a principal.
+	suspensions map[string][]indexRange
+	pending     map[requestKey]*pendingRequest
 	// approvals has, for each approval, the resources that are neither redeemed nor revoked.
 	approvals      map[requestKey]unusedApproval
 	quotaUses      map[string][]certificate.Timestamp
@@ -100,14 +104,15 @@ func newModel() *model {
 		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvals: map[requestKey]unusedApproval{},
 		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
 		statusChangeCounts: map[string]int{}, periods: map[string]certificate.Period{}, shifts: map[string]certificate.Period{},
-		timeLags: map[certificate.MemberID]time.Duration{},
+		timeLags: map[certificate.MemberID]time.Duration{}, suspensions: map[string][]indexRange{},
 	}
 }
 
 // checkDecisions requires each decision to be the model's. With the real-time
-// order of the log, this shows that the submissions are linearizable.
+// order of the log, this shows that the submissions are linearizable. It leaves the final state in c.model.
 func (c *checker) checkDecisions() {
 	m := newModel()
+	c.model = m
 	m.membershipSequence = c.genesis.Sequence()
 	for index, entry := range c.entries {
 		m.index, m.now, m.expectedAttempts = uint64(index), entry.Time, 0

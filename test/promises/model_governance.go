@@ -54,6 +54,7 @@ func (m *model) applyChange(change certificate.Change) {
 	case certificate.ChangeSetGrants:
 		m.shifts[change.Name] = change.Grants[0].Period
 	case certificate.ChangeSuspend, certificate.ChangeResume:
+		m.recordSuspension(change)
 		m.isSuspended[change.Name] = change.Kind == certificate.ChangeSuspend
 		m.statusChangeCounts[change.Name]++
 	}

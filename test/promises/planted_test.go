@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,6 +116,10 @@ var plantedViolations = []struct {
 		refused.Request = m.alterRequest()
 		refuseOperation(refused, bulwarkv1.Reason_REASON_BAD_SIGNATURE)
 	}},
+	{"conflict shown to an expired principal", checkRefusal, func(m *mutator) { m.addAlteredRetry(temporaryPrefix).Answer = answerConflict }},
+	{"conflict hidden from an active principal", checkRefusal, func(m *mutator) {
+		refuseOperation(m.addAlteredRetry(engineerPrefix), bulwarkv1.Reason_REASON_REVOKED)
+	}},
 	{"later entry certified first", checkRealTimeOrder, func(m *mutator) {
 		m.findOperation(func(o *operation) bool { return o.Member == viaClient && o.Index > uint64(len(m.Log)/2) }).EndedAt = m.StartAt
 	}},
@@ -217,6 +222,18 @@ func (m *mutator) addRetry() *operation {
 	retry.SentAt, retry.EndedAt = retry.EndedAt.Add(time.Minute), retry.EndedAt.Add(time.Minute)
 	m.Operations = append(m.Operations, &retry)
 	return &retry
+}
+
+// addAlteredRetry sends other content under the first logged ID of a principal with prefix, an hour after the start.
+func (m *mutator) addAlteredRetry(prefix string) *operation {
+	index := m.findEntry(func(entry *certificate.Entry) bool {
+		return entry.Request != nil && entry.Request.Kind == certificate.RequestAction && strings.HasPrefix(entry.Request.Principal, prefix)
+	})
+	request := mustSucceed(certificate.ParseEntry(m.Log[index])).Request
+	request.Justification += " (planted)"
+	retry := &operation{Request: request.Encode(), Member: viaClient, SentAt: m.StartAt.Add(time.Hour), EndedAt: m.StartAt.Add(time.Hour)}
+	m.Operations = append(m.Operations, retry)
+	return retry
 }
 
 func refuseOperation(o *operation, reason bulwarkv1.Reason) {

@@ -35,13 +35,13 @@ func (r *recorder) employTemporaries(ctx context.Context) {
 		return
 	}
 	var unused []*client.Result
-	var altered *certificate.Request
+	var logged *certificate.Request
 	for step := range stepCount {
 		delayed := drawGateRequest()
 		delayed.NotBefore = certificate.TimestampOf(time.Now().Add(stepDuration / 2))
 		if result := r.submitNew(ctx, fileKeys[step%2], delayed); result != nil && result.Entry.IsApproval() {
 			unused = append(unused, result)
-			altered = new(*result.Entry.Request)
+			logged = result.Entry.Request
 		}
 		unused = slices.DeleteFunc(unused, func(approval *client.Result) bool {
 			redemption := r.submitNew(ctx, drawSigner(devicePrefix), *mustSucceed(certificate.NewApprovalRequest(certificate.RequestRedeem, approval.Certificate)))
@@ -56,26 +56,32 @@ func (r *recorder) employTemporaries(ctx context.Context) {
 		}
 		_ = wait.Sleep(ctx, stepDuration)
 	}
-	if altered != nil { // an expired signer must not get the logged request for another with its ID
-		altered.Justification += " (altered)"
-		r.submitOperation(ctx, operation{}, r.signRequest(deriveSigner(altered.Principal), *altered))
+	if logged != nil { // an expired signer must not get the logged request for another with its ID
+		r.submitOperation(ctx, operation{}, r.signAltered(*logged))
 	}
 }
 
-// mayBeOutsidePeriod reports whether the principal of o has a period that a member, whose state may be stale, could have found not to cover o.
-func (c *checker) mayBeOutsidePeriod(o *observation) bool {
-	for _, entry := range c.entries {
-		if entry.Request == nil || entry.Request.Kind != certificate.RequestGovernance {
-			continue
-		}
-		changes, _ := certificate.ParseProposal(entry.Request.Payload) // a period is never in a proposal with parts
-		for _, change := range changes {
-			if change.Kind == certificate.ChangeSetPeriod && change.Name == o.key.principal {
-				return o.SentAt.Add(-maxStaleness) < change.Period.StartsAt || o.EndedAt.Add(maxBlockSkew) >= change.Period.ExpiresAt
-			}
-		}
+// retryAroundExpiry registers an engineer, who repeats a logged ID with other content while it is certainly within its period, and
+// again once every member must know of its expiry. Only the first may get the conflict, which shows the logged request.
+func (r *recorder) retryAroundExpiry(ctx context.Context) {
+	const lifetime = 2*maxBlockSkew + time.Second
+	signer := deriveSigner(fmt.Sprintf("%s-%016x", temporaryPrefix, rand.Uint64()))
+	expiresAt := time.Now().Add(lifetime)
+	expiry := certificate.Change{Kind: certificate.ChangeSetPeriod, Name: signer.Principal(), Period: certificate.Period{ExpiresAt: certificate.TimestampOf(expiresAt)}}
+	administrators := getSigners()[administratorPrefix]
+	if r.approvePending(ctx, administrators[0], r.proposeChanges(ctx, administrators[1], newRegistration(signer), expiry)) == nil {
+		return
 	}
-	return false
+	logged := r.submitNew(ctx, signer, drawGateRequest())
+	if logged == nil {
+		return
+	}
+	altered := r.signAltered(*logged.Entry.Request)
+	r.submitOperation(ctx, operation{}, altered)
+	_ = wait.Sleep(ctx, time.Until(expiresAt.Add(maxStaleness+time.Second)))
+	r.submitOperation(ctx, operation{}, altered)
+	r.submitToMember(ctx, operation{}, altered)
+	r.submitOperation(ctx, operation{}, logged.Entry.Request)
 }
 
 // isInactive reports whether the principal name is suspended, or outside its period.
@@ -102,5 +108,6 @@ func (m *model) applyTimeLag(statement *certificate.SignedStatement, faultLimit 
 	m.timeLags[statement.Signer] = time.Duration(int64(statement.Height)) * time.Second
 	if lags := slices.Sorted(maps.Values(m.timeLags)); len(lags) > faultLimit {
 		m.timeLag, m.timeLead = max(0, lags[len(lags)-1-faultLimit]), max(0, -lags[faultLimit])
+		m.maxTimeOffset = max(m.maxTimeOffset, m.timeLag, m.timeLead)
 	}
 }
