@@ -21,9 +21,17 @@ func (s Scenario) withTimeout(seconds int) Scenario {
 	return s
 }
 
+// addCommonTargets adds targets to each of scenarios.
+func addCommonTargets(scenarios []Scenario, targets ...Target) (extended []Scenario) {
+	for _, scenario := range scenarios {
+		extended = append(extended, scenario.withCommonTargets(targets...))
+	}
+	return extended
+}
+
 // withCommonTargets adds targets that apply with gateways and with light clients.
 func (s Scenario) withCommonTargets(targets ...Target) Scenario {
-	s.Targets, s.LightTargets = slices.Concat(s.Targets, targets), targets
+	s.Targets, s.LightTargets = slices.Concat(s.Targets, targets), slices.Concat(s.LightTargets, targets)
 	return s
 }
 
@@ -32,9 +40,17 @@ var (
 	unaffected = []Target{allCertified, normalDuringFault, noViewChange, limitLongestWait(1000)}
 	// floodTolerated is the target of ten principals that flood from 3 s on.
 	floodTolerated = []Target{limitPhaseP99(3, 500), noViewChange}
+	// oneLeaderBound holds under any attack with at most one Byzantine leader.
+	oneLeaderBound = limitHonestWait(oneLeaderMilliseconds)
+	// tenLeadersTarget is below the bound of 5 s.
+	tenLeadersTarget = limitHonestWait(3500)
+	// badLeaderTolerated is the target of one Byzantine leader, and badLeaderAndFloodsTolerated that beside ten flooding principals.
+	badLeaderTolerated          = []Target{oneLeaderBound, limitP99UnderSameLeader(sameLeaderP99Milliseconds)}
+	badLeaderAndFloodsTolerated = []Target{oneLeaderBound, limitP99UnderSameLeader(floodedSameLeaderP99Milliseconds), restrictToSeveralMachines(viewChangesExplained)}
 )
 
-var catalog = slices.Concat(loadScenarios, crashScenarios, leaderScenarios, memberScenarios, floodScenarios, []Scenario{incident})
+var catalog = slices.Concat(loadScenarios, crashScenarios, leaderScenarios,
+	addCommonTargets(slices.Concat(memberScenarios, floodScenarios), oneLeaderBound), combinedScenarios, []Scenario{incident})
 
 var loadScenarios = []Scenario{
 	newLoadScenario("steady", "The rate of an incident", "2000:3s,2000:12s", 2).withCommonTargets(noViewChange),
@@ -44,16 +60,16 @@ var loadScenarios = []Scenario{
 	},
 	newLoadScenario("steps", "Six rates from 6,000 to 22,000 a second", "2000:2s,6000:4s,9000:4s,12000:4s,15000:4s,18000:4s,22000:4s", 2, noViewChange),
 	newLoadScenario("steps-narrow", "Six rates from 10,000 to 20,000 a second", "2000:2s,10000:4s,12000:4s,14000:4s,16000:4s,18000:4s,20000:4s", 2, noViewChange, fewCopies),
-	newLoadScenario("overload", "30,000 a second for 6 s", "2000:2s,30000:6s,2000:3s,2000:5s", 3, noViewChange, fewCopies, requireNormalPhase(11)),
-	newLoadScenario("long-overload", "30,000 a second for 15 s", "2000:2s,30000:15s,2000:3s,2000:5s,2000:5s", 4),
+	newLoadScenario("overload", "30,000 a second for 6 s", "2000:2s,30000:6s,2000:3s,2000:5s", 3, fewCopies).withCommonTargets(noViewChange, requireNormalPhase(11)),
+	newLoadScenario("long-overload", "30,000 a second for 15 s", "2000:2s,30000:15s,2000:3s,2000:5s,2000:5s", 4).withCommonTargets(noViewChange, requireNormalPhase(20)),
 	{
 		Name: "overload-urgent", Description: "60,000 a second for 10 s, with urgent requests among them",
 		Phases: "2000:22s", Timeout: 30 * time.Second, Schedule: "overload", UrgentFraction: 0.01,
-		Targets: []Target{noViewChange, boundedMemory, urgentServed, normalAfterFault},
+		Targets: []Target{noViewChange, boundedMemory, urgentServed, urgentWait, normalAfterFault}, LightTargets: []Target{noViewChange, urgentWait},
 	},
 	{
 		Name: "starved", Description: "Five times the measured capacity; on one machine, use --member-cpus",
-		Phases: "200:13s", Timeout: 3 * time.Second, Schedule: "starved", OmitsWAN: true,
+		Phases: "200:13s", Timeout: 3 * time.Second, Schedule: "starved", OmitsWAN: true, Targets: []Target{noViewChange},
 	},
 	{
 		Name: "starved-partition", Description: "The same, and no quorum for 2 s of it",
@@ -74,7 +90,7 @@ var crashScenarios = []Scenario{
 		withCommonTargets(limitLongestWait(600), restrictToSeveralMachines(limitPhaseWait(5, 350))),
 	{
 		Name: "leader-site-frozen-peak", Description: "The leader's site is paused at 8,000 a second",
-		Phases: "8000:11s", Timeout: 5 * time.Second, Schedule: "leader-site-frozen-peak", Targets: []Target{limitPhaseWait(3, 1000)},
+		Phases: "8000:11s", Timeout: 5 * time.Second, Schedule: "leader-site-frozen-peak", Targets: []Target{limitPhaseWait(3, 600)},
 	},
 	newFaultScenario("leader-site-partitioned", "The leader's site is cut off from the other members", 20, limitLongestWait(600)),
 	newFaultScenario("ten-leaders-killed", "The leader and nine successors are killed", 20, limitLongestWait(1000)),
@@ -87,15 +103,16 @@ var crashScenarios = []Scenario{
 
 var leaderScenarios = []Scenario{
 	newFaultScenario("leader-mute", "The leader proposes nothing", 16).withCommonTargets(limitLongestWait(700)),
-	newFaultScenario("leader-slow", "Six leaders delay their proposals by 50 ms to 2 s", 68).withCommonTargets(limitLongestWait(1500), settledP99),
-	newFaultScenario("slow", "The leader delays its proposals by 200 ms", 11, limitPhaseWait(3, 600)).withTimeout(5),
+	newFaultScenario("leader-slow", "Six leaders delay their proposals by 50 ms to 2 s", 68).withCommonTargets(badLeaderTolerated...).withCommonTargets(settledP99),
+	newFaultScenario("slow", "The leader delays its proposals by 200 ms", 11, limitPhaseWait(3, 600)).withTimeout(5).withCommonTargets(badLeaderTolerated...),
 	newFaultScenario("leader-censors-principal", "The leader censors the busiest principal", 16, settledP99).withCommonTargets(limitLongestWait(700)),
-	newFaultScenario("censor", "The leader censors a principal with 1% of the load", 11, limitPhaseWait(3, 600)).withTimeout(5),
-	newFaultScenario("leader-censors-site", "The leader censors a fifth of the requests, on one machine those of west", 16, limitLongestWait(1500), settledP99),
+	newFaultScenario("censor", "The leader censors a principal with 1% of the load", 11, limitPhaseWait(3, 600)).withTimeout(5).withCommonTargets(badLeaderTolerated...),
+	newFaultScenario("leader-censors-site", "The leader censors a fifth of the requests, on one machine those of west", 16, settledP99).
+		withCommonTargets(badLeaderTolerated...),
 	newFaultScenario("leader-equivocates", "The leader proposes conflicting blocks", 16).withCommonTargets(limitLongestWait(400)),
-	newFaultScenario("ten-leaders-mute", "Ten leaders in a row propose nothing", 20).withCommonTargets(limitLongestWait(3500)),
-	newFaultScenario("ten-leaders-censor", "Ten leaders in a row censor the busiest principal", 20).withCommonTargets(limitLongestWait(3500)),
-	newFaultScenario("ten-censors", "Ten leaders in a row censor a principal with 1% of the load", 11, limitPhaseWait(3, 3500)).withTimeout(10),
+	newFaultScenario("ten-leaders-mute", "Ten leaders in a row propose nothing", 20).withCommonTargets(tenLeadersTarget),
+	newFaultScenario("ten-leaders-censor", "Ten leaders in a row censor the busiest principal", 20).withCommonTargets(tenLeadersTarget),
+	newFaultScenario("ten-censors", "Ten leaders in a row censor a principal with 1% of the load", 11).withTimeout(10).withCommonTargets(tenLeadersTarget),
 	newFaultScenario("ten-leaders-equivocate", "Ten leaders in a row propose conflicting blocks", 20).withCommonTargets(limitLongestWait(1500)),
 }
 
@@ -114,16 +131,22 @@ var floodScenarios = []Scenario{
 	newFaultScenario("principal-floods", "One principal sends 20,000 a second", 16, allCertified, normalDuringFault),
 	newFaultScenario("ten-principals-flood", "Ten principals send 2,000 a second each", 16).withCommonTargets(unaffected...),
 	newFaultScenario("unauthenticated-connections", "500 connections without credentials read from each member", 16).withCommonTargets(unaffected...),
-	newFaultScenario("censor-and-flood", "The leader censors the busiest principal while ten others flood", 9),
 	newFaultScenario("colluders-small", "Colluders send 30,000 small requests a second, each to 3 members", 14, floodTolerated...).withTimeout(5),
 	newFaultScenario("colluders-4k", "Colluders send 820 requests of 4 KB a second, each to 3 members", 14, floodTolerated...).withTimeout(5),
 	newFaultScenario("colluders-4k-all", "Colluders send 820 requests of 4 KB a second, each to all members", 14, floodTolerated...).withTimeout(5),
 	newFaultScenario("colluders-28k", "Colluders send 1,000 requests of 28 KB a second, each to 3 members", 14, floodTolerated...).withTimeout(5),
-	newFaultScenario("censor-colluders", "censor beside colluders-small", 11).withTimeout(10),
-	newFaultScenario("ten-mute-colluders", "Ten mute leaders beside colluders-4k", 11, limitPhaseWait(3, 5000), limitViewChanges(10)).withTimeout(10),
-	newFaultScenario("withhold-slow-colluders", "Ten members withhold requests, one as a slow leader, beside colluders-small", 14).withTimeout(10),
-	newFaultScenario("relays-colluders", "Ten members relay late and flood, beside colluders-small", 11).withTimeout(10),
-	newFaultScenario("lie-colluders", "The last two phases of incident: ten members lie, and then ten principals flood too", 17).withTimeout(10),
+}
+
+// combinedScenarios have Byzantine members beside flooding principals.
+var combinedScenarios = []Scenario{
+	newFaultScenario("censor-and-flood", "The leader censors the busiest principal while ten others flood", 9).withCommonTargets(badLeaderAndFloodsTolerated...),
+	newFaultScenario("censor-colluders", "censor beside colluders-small", 11).withTimeout(10).withCommonTargets(badLeaderAndFloodsTolerated...),
+	newFaultScenario("ten-mute-colluders", "Ten mute leaders beside colluders-4k", 11).withTimeout(10).withCommonTargets(tenLeadersTarget, limitViewChanges(10)),
+	newFaultScenario("withhold-slow-colluders", "Ten members withhold requests, one as a slow leader, beside colluders-small", 14).withTimeout(10).
+		withCommonTargets(badLeaderAndFloodsTolerated...),
+	newFaultScenario("relays-colluders", "Ten members relay late and flood, beside colluders-small", 11).withTimeout(10).withCommonTargets(oneLeaderBound, noViewChange),
+	newFaultScenario("lie-colluders", "The last two phases of incident: ten members lie, and then ten principals flood too", 17).withTimeout(10).
+		withCommonTargets(oneLeaderBound, noViewChange),
 }
 
 // incident is meant for many machines, with auditors and with an archive in which member 30 lags.

@@ -80,6 +80,23 @@ func TestEveryTargetCanBeEvaluated(t *testing.T) {
 	}
 }
 
+func TestEveryAttackMissesATargetJustOverItsBound(t *testing.T) {
+	for _, listed := range slices.Concat(leaderScenarios, memberScenarios, floodScenarios, combinedScenarios) {
+		load, wait := require.Value(listed.BuildLoad(DefaultSettings)), oneLeaderMilliseconds+1.0
+		if slices.ContainsFunc(load.Faults, func(fault faults.Fault) bool { return fault.Count > 1 }) {
+			wait = 5001
+		}
+		for _, name := range []string{listed.Name, listed.Name + LightSuffix} {
+			summary, targets := require.Value(lab.MergeReports(t.Context(), nil, &load, time.Now(), lab.MachineOutputs{})), require.Value(Find(name)).Targets
+			before := evaluateTargets(targets, summary, 1)
+			summary.Max, summary.Phases[1].Max = wait, wait
+			if !slices.ContainsFunc(evaluateTargets(targets, summary, 1), func(result TargetResult) bool { return !result.IsMet && !slices.Contains(before, result) }) {
+				t.Errorf("%s meets its targets with a wait of %v ms", name, wait)
+			}
+		}
+	}
+}
+
 func TestMissedTargetFailsOnlyAFullSizeRun(t *testing.T) {
 	found, summary := require.Value(Find("leader-killed")), new(lab.Summary)
 	summary.Max = 601

@@ -10,6 +10,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 )
 
+// The bounds of docs/protocol.md.
+const (
+	oneLeaderMilliseconds = 1200
+	// These bound the p99 under a Byzantine leader that is never replaced, alone and beside ten flooding principals.
+	sameLeaderP99Milliseconds, floodedSameLeaderP99Milliseconds = 450, 1000
+)
+
 // Target is an upper limit on one figure of a run.
 type Target struct {
 	description string
@@ -73,6 +80,28 @@ func limitPhaseP99(startSeconds, milliseconds float64) Target {
 		func(summary *lab.Summary) float64 { return findPhase(summary, startSeconds).WorstSiteP99 })
 }
 
+// limitHonestWait covers the requests and redemptions of every phase, which leave out the principals that flood.
+func limitHonestWait(milliseconds float64) Target {
+	return limitFigure("the highest max_ms of a phase, with its redemptions,", milliseconds, func(summary *lab.Summary) (wait float64) {
+		for _, phase := range summary.Phases {
+			wait = max(wait, phase.Max, phase.Redeem.Max)
+		}
+		return wait
+	})
+}
+
+// limitP99UnderSameLeader applies to a Byzantine leader that is never replaced.
+func limitP99UnderSameLeader(milliseconds float64) Target {
+	return limitFigure("the highest worst_site_p99_ms of a phase with faults and no view change", milliseconds, func(summary *lab.Summary) (p99 float64) {
+		for _, phase := range summary.Phases {
+			if len(phase.Faults) > 0 && phase.ViewChangeCount == 0 {
+				p99 = max(p99, phase.WorstSiteP99)
+			}
+		}
+		return p99
+	})
+}
+
 func requireNormalPhase(startSeconds float64) Target {
 	return Target{
 		description: fmt.Sprintf("worst_site_p99_ms of the phase at %v s is at most twice that of the first", startSeconds),
@@ -127,6 +156,7 @@ var (
 	}
 	boundedMemory    = limitFigure("max_member_rss_bytes", 1<<30, func(summary *lab.Summary) float64 { return float64(summary.MaxMemberRSSBytes) })
 	urgentServed     = limitFigure("failed_count of urgent requests", 0, func(summary *lab.Summary) float64 { return float64(summary.Urgent.FailedCount) })
+	urgentWait       = limitFigure("max_ms of urgent requests", oneLeaderMilliseconds, func(summary *lab.Summary) float64 { return summary.Urgent.Max })
 	tenConvicted     = limitFigure("the number of the ten equivocators without a conviction", 0, func(summary *lab.Summary) float64 { return float64(10 - summary.EvidenceCount) })
 	quickConviction  = limitFigure("conviction_ms", 5000, func(summary *lab.Summary) float64 { return summary.FaultWindows[0].Conviction })
 	quorumSideServed = limitFigure("the number of failed calls and audit commands on the side with a quorum", 0, func(summary *lab.Summary) (failedCount float64) {
@@ -137,7 +167,7 @@ var (
 		}
 		return failedCount
 	})
-	quorumSideWait = limitFigure("max_ms of the requests on the side with a quorum", 1200,
+	quorumSideWait = limitFigure("max_ms of the requests on the side with a quorum", oneLeaderMilliseconds,
 		func(summary *lab.Summary) float64 { return summary.QuorumSide.Calls["request"].Max })
 	viewChangesExplained = limitFigure("the number of view changes that replaced a correct leader", 0, func(summary *lab.Summary) float64 {
 		return float64(len(slices.DeleteFunc(slices.Clone(summary.ViewChanges), func(change lab.ViewChangeSummary) bool { return change.Fault != "" })))
