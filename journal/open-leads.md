@@ -30,7 +30,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A load report does not cover a principal's own backlog, so light clients copy such calls to their whole pool until each member has refused that principal.
 - Members that falsely report no delay get a copy of every late call, which costs the client a message each.
 - The [pacing of a long outage's calls](withheld-calls.md#rules-that-caused-load) has run only in virtual time. A cut-off client still dials every member when its site returns.
-- A Byzantine origin can replay a principal's own fleet with a non-canonical name, or its proposal that is too costly, until that expires. The builder refuses those only in the principal's turn, and beside ten floods may never reach its later requests. This is from reading.
 - The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A command makes it twice, and each member that admits the proposal once more, so the first submission would time out.
 - The cost of a change does not count the grants and keys that a changed principal already has.
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.

@@ -98,6 +98,8 @@ type Directory struct {
 
 	marks    []windowMark
 	schedule snapshotSchedule
+
+	turnHistory turnHistory
 }
 
 // fork returns a modifiable copy of d for a block with the time now.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -151,11 +150,18 @@ func (d *Directory) estimateFleetOnce(principal *Principal, input *Input, subjec
 	}
 	estimate := &fleetEstimate{key: key}
 	estimate.work, estimate.leaseSearch = d.estimateFleet(principal, input, subject, key.reviewed)
-	for resource := range input.request.Resources.All() {
-		estimate.nameErr = cmp.Or(estimate.nameErr, certificate.ValidateCanonicalResource(resource))
-	}
+	estimate.nameErr = checkResourceNames(input.request.Resources)
 	input.content.Store(estimate)
 	return estimate
+}
+
+func checkResourceNames(resources certificate.ResourceSet) error {
+	for resource := range resources.All() {
+		if err := certificate.ValidateCanonicalResource(resource); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // estimateFleet bounds deciding input, which evaluates the policy on the resources of subject,

@@ -249,7 +249,7 @@ func TestBlockMustStartWithTheNextInheritedPart(t *testing.T) {
 func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 	fieldsByReason := map[string][]string{
 		"inherited":                       {"registry", "leases", "freezes", "quotas", "keys"},
-		"describes one council's log":     {"councilID", "time", "logSize", "epoch", "marks", "schedule", "expirySchedule", "inheritance", "verify", "verifyAll"},
+		"describes one council's log":     {"councilID", "time", "logSize", "epoch", "marks", "schedule", "expirySchedule", "turnHistory", "inheritance", "verify", "verifyAll"},
 		"describes one council's members": {"members", "membership", "retired", "convictions", "rejoins", "ready", "verification"},
 		"serves only requests that were signed for the predecessor": {
 			"pending", "pendingByIndex", "pendingSizes", "recheck", "uploads", "changed", "largeChanges", "pendingRevocations", "keyActivations",

@@ -84,6 +84,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 			return fmt.Errorf("request %s of %s is ordered twice", summary.ID, summary.Principal)
 		}
 		e.markRequest(summary.ID.Time())
+		recordTurn(e, summary.Principal)
 	}
 	// Most entries change nothing but the window, and need no parsing.
 	isInert := summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction &&

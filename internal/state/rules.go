@@ -148,7 +148,11 @@ func (d *Directory) checkRequestNames(request *certificate.Request) error {
 		return fmt.Errorf("a request of the kind %s needs rules version %d, and the council uses version %d", request.Kind, certificate.Rules5, d.Rules())
 	}
 	if request.IsFleet() {
-		return certificate.ValidateCanonicalAction(request.Action)
+		err := certificate.ValidateCanonicalAction(request.Action)
+		if err == nil && d.Rules() >= certificate.Rules6 { // earlier versions refuse such a name only in its principal's turn
+			err = checkResourceNames(request.Resources)
+		}
+		return err
 	}
 	if d.Rules() < certificate.Rules2 || request.Kind != certificate.RequestAction {
 		return nil

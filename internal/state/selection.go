@@ -396,7 +396,7 @@ func (s *selector) chargeHead(queue *principalQueue) {
 
 func (s *selector) addToBlock(queue *principalQueue) bool {
 	input := queue.head
-	if !s.requestVerification(&s.Required, queue) && s.isDroppingSource(input, queue.cursors[0].source) {
+	if !s.requestVerification(&s.Required, queue) && (s.isDroppingSource(input, queue.cursors[0].source) || s.isTooCostlyProposal(queue)) {
 		s.isDropped[queue.cursors[0].source] = true
 		return false
 	}
@@ -417,6 +417,14 @@ func (s *selector) isDroppingSource(input *Input, source int) bool {
 		s.ForgedSources = append(s.ForgedSources, source)
 	}
 	return err != nil
+}
+
+// isTooCostlyProposal reports a first input whose change set the state refuses, which no honest origin lists either. It would otherwise
+// keep its principal's turn until it expires. Verify has parsed the change set of a prepared input, and the others are in Required.
+func (s *selector) isTooCostlyProposal(queue *principalQueue) bool {
+	input := queue.head
+	return len(queue.selected) == 0 && queue.isReserved && input.request.Kind == certificate.RequestGovernance && input.isPrepared.Load() &&
+		s.base.checkContentCost(input) != nil
 }
 
 func mayHoldChangeSet(kind certificate.RequestKind) bool {

@@ -1,17 +1,9 @@
 package state
 
 import (
-	"bytes"
 	"container/heap"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-
-	"github.com/bulwark-council/bulwark/certificate"
 )
-
-// largeTurnInterval is the number of heights between two blocks that start with one input above baseCharge, whatever its cost.
-const largeTurnInterval = 4
 
 // BuiltBlock is the result of BuildSelection.
 type BuiltBlock struct {
@@ -112,24 +104,6 @@ func (b *selectionBuilder) orderNext(queue *principalQueue) {
 
 func (q *principalQueue) getNextExcess() int {
 	return max(q.orderedCharge+q.nextCharge, baseCharge) - max(q.orderedCharge, baseCharge)
-}
-
-// orderLargeInput draws one of the principals whose first input exceeds baseCharge. Cheaper inputs would otherwise always go before it.
-func (b *selectionBuilder) orderLargeInput(queues []*principalQueue, height uint64) {
-	var winner *principalQueue
-	var lowestTicket certificate.Hash
-	for _, queue := range queues {
-		if !b.meterNext(queue) || queue.nextCharge <= baseCharge || queue.nextIndex > 0 {
-			continue
-		}
-		ticket := sha256.Sum256(append(binary.BigEndian.AppendUint64([]byte{byte(queue.source)}, height), queue.name...))
-		if winner == nil || bytes.Compare(ticket[:], lowestTicket[:]) < 0 {
-			winner, lowestTicket = queue, ticket
-		}
-	}
-	if winner != nil {
-		b.orderNext(winner)
-	}
 }
 
 // orderBaseCharges gives each principal its inputs up to baseCharge, in the order of Select.

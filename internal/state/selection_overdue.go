@@ -1,7 +1,7 @@
 package state
 
 // A cut can hold one overdue input, which its block takes before any other. That adds at most baseCharge to what Byzantine
-// members can put in a block, since a costlier one replaces the draw of orderLargeInput, and only every second draw.
+// members can put in a block, since a costlier one takes the turn of orderLargeInput, and only every second one.
 
 // CostlyOverdueInterval is the number of heights between two blocks that take an overdue input of any cost.
 const CostlyOverdueInterval = 2 * largeTurnInterval

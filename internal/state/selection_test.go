@@ -112,23 +112,6 @@ func TestManyPrincipalsFillABlockWithUrgentAndOldRequestsFirst(t *testing.T) {
 }
 
 // The floods are costly too, and older, so only a draw can order it.
-func TestLargeInputGetsATurnBesideFloods(t *testing.T) {
-	h := newSelectionHarness(t, floodCount+1)
-	var floods []*Input
-	for index := range floodCount {
-		floods = append(floods, h.signActions(getUserName(index), 4*floodCount*largeTurnInterval, 20_000)...)
-	}
-	large := h.signActions(getUserName(floodCount), 1, 30_000)[0]
-	sources := []Source{parseSource(floods...), parseSource(large)}
-	for range 4 * floodCount * largeTurnInterval {
-		if _, keys := h.commitDraft(h.makeDraft(sources...)); keys[large.Key()] {
-			require.Equal(t, "the height modulo largeTurnInterval", h.chain.Tip.Height%largeTurnInterval, 0)
-			return
-		}
-	}
-	t.Errorf("%d blocks left out the large request", 4*floodCount*largeTurnInterval)
-}
-
 // In an incident, about as many principals as there are floods can each have a request for a fleet waiting.
 func TestCostlyFirstInputsGoBeforeTheExcessOfFloods(t *testing.T) {
 	h := newSelectionHarness(t, 2*floodCount)

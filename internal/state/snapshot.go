@@ -119,6 +119,7 @@ func (d *Directory) takeSnapshotIfDue() {
 func (d *Directory) takeSnapshot() {
 	snapshot := &Snapshot{LogSize: d.logSize, Time: d.time, WindowStart: d.getWindowStart(), directory: d}
 	d.schedule = snapshotSchedule{lastTime: d.time, uncertified: snapshot}
+	d.turnHistory = turnHistory{}
 }
 
 // startDigest hashes the snapshot that d's block took, if any, in the background,
