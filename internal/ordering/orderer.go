@@ -171,6 +171,7 @@ func (o *Orderer) StartView() {
 	isNewEpoch := previous == nil || previous.id.Epoch != id.Epoch
 	inline := o.config.Pool.StartView(isNewEpoch)
 	o.view = &viewState{id: id, startedAt: o.now, isStartObserved: o.core.IsVoting() && o.core.HighestQC() == nil}
+	o.view.inlineHoldDown.FirstDuration = firstInlineHoldDown
 	o.view.cuts.held = make(map[uint64]*heldCut)
 	for _, member := range o.core.Membership().Members() {
 		added := &lane{origin: member.ID}

@@ -1,6 +1,9 @@
 package peers
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// ProvenPeriod is how long something must work, or stay wrong, before a member acts on that:
@@ -12,8 +15,11 @@ const (
 )
 
 // HoldDown is how long to avoid a site or a relay that has failed. It starts at
-// ProvenPeriod and doubles with each failure, so that repeated attacks cost less and less.
+// FirstDuration and doubles with each failure, so that repeated attacks cost less and less.
 type HoldDown struct {
+	// FirstDuration is ProvenPeriod if it is 0.
+	FirstDuration time.Duration
+
 	failedAt     time.Duration
 	failureCount int
 }
@@ -23,7 +29,7 @@ func (h *HoldDown) Duration() time.Duration {
 	if h.failureCount == 0 {
 		return 0
 	}
-	return ProvenPeriod << (h.failureCount - 1)
+	return cmp.Or(h.FirstDuration, ProvenPeriod) << (h.failureCount - 1)
 }
 
 // IsOver reports whether the hold-down of the last failure has ended.

@@ -46,3 +46,25 @@ func TestForwardsAtTheStartOfAnOverloadReplaceNoLeader(t *testing.T) {
 		t.Errorf("the view is %d and %d calls wait, expected view 0 and an overload", c.status.View, len(c.load.waiting))
 	}
 }
+
+// A request that goes through a batch waits a round trip longer than an inline one.
+func TestInlinePathReopensSoonAfterAStallOfTheLeader(t *testing.T) {
+	const stall = 280 * time.Millisecond
+	c := startStressCase(t, Strategy{RequestRate: 500, DurationMs: 3000, Stress: &Stress{CPUPercent: 100, MemberCores: 4}})
+	c.runFor(500 * time.Millisecond)
+	stalledAt, leader := c.now, c.getLeader()
+	c.addRule(rule{getDelay: func(_, to *node, _ wire.Message) time.Duration {
+		if to != leader {
+			return 0
+		}
+		return max(stalledAt+stall-c.now, 0)
+	}})
+	c.runFor(2 * time.Second)
+	measureMedian := func(label string, start, end time.Duration) time.Duration {
+		return c.summarizeWaits(label, filter(c.load.calls, func(sent *call) bool { return sent.sentAt >= stalledAt+start && sent.sentAt < stalledAt+end })).median
+	}
+	before, during, after := measureMedian("before", -stall*3/2, -stall/2), measureMedian("during", 0, stall/2), measureMedian("after", 3*stall, 5*stall)
+	if c.status.View != 0 || during < stall/2 || after > before*5/4 {
+		t.Errorf("the view is %d, and the median wait is %s before the stall, %s in it and %s after it; expected view 0, and the first value again", c.status.View, before, during, after)
+	}
+}
