@@ -37,7 +37,8 @@ type turnRecord struct {
 
 // recordTurn follows each request that the block logs. It converts principal only if it keeps it.
 func recordTurn[Name string | []byte](e *executor, principal Name) {
-	if e.requestCount++; e.requestCount > leadingRequestCount {
+	e.requestCount++
+	if e.requestCount > leadingRequestCount {
 		return
 	}
 	history := &e.turnHistory
