@@ -17,7 +17,7 @@ the first statement and holds the approval. The others check when they see a sta
 | A new kind of statement | Released programs cannot parse it. A `recheck` with a membership hash was invalid before, and they parse it. |
 
 A check counts until another change set is accepted, and for at least 5 s. Without that minimum, a script that applies unrelated changes could keep an approval waiting until it expired.
-The price is that a faulty member can have two proposals accepted within 5 s of each other that are harmless apart and harmful together. An honest member still checks its own current state.
+That let [two proposals](bugs/decisions/two-proposals-disable-restriction.md) disable a restriction together, so a change of the policy, the principals or the resources now outdates it at once.
 
 The switch to version 6 now marks the policy, the principals and the resources as changed. So a proposal that was approved under version 5 is no longer decided by a recheck, and waits for one checked approval.
 

@@ -16,7 +16,7 @@ The statements take about a second, and a device that has retried throughout the
 **Wrong guesses.** My first version kept only the lag and the index of its last increase. A model that tested it found two faults. A further step of 6 s aged fresh approvals by the whole lag of two hours.
 And in a log that was ahead, a suspension only made the lead smaller, so it aged nothing. `TestApprovalIsAgedOnlyByTheStepsAfterIt` shows both.
 
-**Limits.** A faulty member can still have a review ordered in that second, though [no redemption](bugs/time/faulty-member-redeems-before-step-is-logged.md), and faulty members can hide the step if an honest member was not suspended or is down. The Go client's own check covers both.
+**Limits.** A faulty member can have [neither ordered](bugs/time/stepped-clock-stalls-bare-quorum.md) in that second, but faulty members can hide the step if an honest member was not suspended or is down. The Go client's own check covers both.
 If the step was an error, `get` reports an approval as expired that becomes usable again. Leases, freezes and quotas still last too long, which is the safe error.
 
 ## The paths that decide on periods and attempts

@@ -9,7 +9,8 @@ import (
 // pollClocks asks the peers for their times while the wall clock has stepped, the log is ahead or a discontinuity is open.
 func (r *Replica) pollClocks() {
 	r.clock.RecordStep(r.reading)
-	if !r.clockPoll.StartRound(&r.clock, r.reading, r.machine.Directory().Time()) {
+	isStarted := r.hasUnloggedStep() && r.clockPoll.StartStepRound(r.reading)
+	if !isStarted && !r.clockPoll.StartRound(&r.clock, r.reading, r.machine.Directory().Time()) {
 		return
 	}
 	for _, peer := range r.connectedPeers {
@@ -29,7 +30,7 @@ func (r *Replica) answerClockRequest(from certificate.MemberID, request *wire.Cl
 	if r.links[from].mayReply(r.now, 0) {
 		r.host.Send(from, &wire.ClockReply{
 			RequestedAt: request.RequestedAt, SteadyTime: r.clock.CouncilTime(r.reading), CouncilTime: r.getCouncilTime(),
-			HasDiscontinuity: r.clock.HasDiscontinuity(r.reading, r.machine.Directory().Time()),
+			HasDiscontinuity: r.clock.HasDiscontinuity(r.reading, r.machine.Directory().Time()), HasUnloggedStep: r.hasUnloggedStep(),
 		})
 	}
 }
@@ -37,9 +38,11 @@ func (r *Replica) answerClockRequest(from certificate.MemberID, request *wire.Cl
 func (r *Replica) receiveClockReply(from certificate.MemberID, reply *wire.ClockReply) {
 	membership, tipTime := r.core.Membership(), r.machine.Directory().Time()
 	sample := clock.Sample{
-		Peer: from, RequestedAt: reply.RequestedAt, ReceivedAt: r.now, Steady: reply.SteadyTime, Council: reply.CouncilTime, HasDiscontinuity: reply.HasDiscontinuity,
+		Peer: from, RequestedAt: reply.RequestedAt, ReceivedAt: r.now, Steady: reply.SteadyTime, Council: reply.CouncilTime,
+		HasDiscontinuity: reply.HasDiscontinuity, HasUnloggedStep: reply.HasUnloggedStep,
 	}
 	if _, isMember := membership.Find(from); isMember && r.clockPoll.AddSample(r.reading, sample) {
+		r.clockPoll.RefuteStep(membership.FaultLimit())
 		r.clockPoll.ConfirmStep(&r.clock, r.reading, tipTime, membership.FaultLimit())
 		r.clockPoll.AlignLead(&r.clock, r.reading, tipTime, membership.FaultLimit(), membership.QuorumSize())
 		r.clockPoll.ConfirmContinuity(&r.clock, r.reading, tipTime, membership.FaultLimit())

@@ -10,14 +10,14 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-var errTimeDiscontinuity = fmt.Errorf("%w: it does not know the length of the last outage, so it cannot check an approval's age yet", ErrNotReady)
+var errTimeDiscontinuity = fmt.Errorf("%w: it does not know the length of the last outage, so it cannot check an approval's age or a review's deadline yet", ErrNotReady)
 
 var errTimeStep = fmt.Errorf("%w: its wall clock has just stepped forward, so it cannot check an approval's age or a review's deadline yet", ErrNotReady)
 
 // timeStepTimeout is how long a member waits for a quorum to log a step of its wall clock. It covers the gap between two statements.
 const timeStepTimeout = 10 * time.Second
 
-// mayRedeem reports whether this member knows the age of every approval that the log would accept.
+// mayRedeem reports whether this member knows the age of every approval and pending request that the log would accept.
 func (r *Replica) mayRedeem() bool { return !r.hasDiscontinuity() && !r.awaitsTimeStep() }
 
 // hasDiscontinuity is false before certificate.Rules5, where no statement could end a discontinuity of all members.
@@ -26,25 +26,27 @@ func (r *Replica) hasDiscontinuity() bool {
 	return r.clock.HasDiscontinuity(r.reading, directory.Time()) && directory.Rules() >= certificate.Rules5
 }
 
-// awaitsTimeStep reports whether the wall clock has just stepped forward, as after a suspension, and decisions do not allow for that yet.
+// awaitsTimeStep reports whether all hosts may just have been suspended, so that a quorum is about to log a step.
 func (r *Replica) awaitsTimeStep() bool {
+	return r.hasUnloggedStep() && !r.clockPoll.IsStepRefuted(r.reading)
+}
+
+// hasUnloggedStep reports whether the wall clock has just stepped forward, as after a suspension, and decisions do not allow for that yet.
+func (r *Replica) hasUnloggedStep() bool {
 	directory, memberClock := r.machine.Directory(), r.clock
 	memberClock.RecordStep(r.reading)
 	isRecent := memberClock.CouncilTime(r.reading).Sub(memberClock.GetStepTime()) < timeStepTimeout
 	return isRecent && directory.HasUnloggedTimeStep(r.reading.Wall.Sub(memberClock.FollowLog(r.reading, directory.Time())))
 }
 
-// checkRedemption refuses a redemption for which this member would not vote, and a redemption or an approving review that may be too late.
+// checkRedemption refuses a redemption or an approving review for which this member would not vote.
 func (r *Replica) checkRedemption(input *state.Input) error {
-	request := input.Request()
-	if request == nil {
+	switch request := input.Request(); {
+	case request == nil || !state.NeedsKnownTime(request):
 		return nil
-	}
-	isRedemption := request.Kind == certificate.RequestRedeem
-	if isRedemption && r.hasDiscontinuity() {
+	case r.hasDiscontinuity():
 		return errTimeDiscontinuity
-	}
-	if (isRedemption || request.Kind == certificate.RequestReview && request.Approve) && r.awaitsTimeStep() {
+	case r.awaitsTimeStep():
 		return errTimeStep
 	}
 	return nil

@@ -45,11 +45,11 @@ func TestOnlyTheReviewOfAnAdministratorMayHoldAChangeSet(t *testing.T) {
 	}
 }
 
-// The voter prechecks against the committed state, which the block's first review then changes.
+// The voter prechecks against the committed state, which the block's first review then changes. Only the waiver lets both reviews share a block.
 func TestPrecheckIsIgnoredOnceTheRegistryHasChanged(t *testing.T) {
-	h := newHarness(t)
-	first := h.submit("admin-0", newGovernanceRequest(putResource("dam", map[string]any{"a": 1})), reviewRequired)
-	second := h.submit("admin-2", newGovernanceRequest(putResource("dam", map[string]any{"a": 2})), reviewRequired)
+	h, waiver := newHarness(t), certificate.Change{Kind: certificate.ChangeIgnoreProblems}
+	first := h.submit("admin-0", newGovernanceRequest(newRoleChange("ann", "operator"), waiver), reviewRequired)
+	second := h.submit("admin-2", newGovernanceRequest(newRoleChange("ann", "manager"), waiver), reviewRequired)
 	results := h.commit(blockInterval, h.sign("admin-1", newReview(first, true)), h.sign("admin-1", newReview(second, true)))
 	h.requireReason(results[len(results)-1], certificate.ReasonStaleProposal)
 }

@@ -95,9 +95,38 @@ func TestChecksOfAProposalExpireOnlyAfterAnotherChange(t *testing.T) {
 
 	h.applyChanges(newRoleChange("eve", "trainee"))
 	h.commit(blockInterval, h.signCheck(0, proposal), h.signCheck(1, proposal))
-	h.applyChanges(putPrincipal("fay", "engineer"))
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "eve")), permitted)
 	h.requireReason(h.commitWithoutChecks(blockInterval, approval)[0].final, reviewed)
 	require.Equal(t, "whether checks remain", h.leader.Directory().HasProposalChecks(), false)
+}
+
+// Each proposal passes its check until the other is accepted, and a faulty member orders the second approval without a new one.
+func TestProposalsThatDisableARestrictionTogetherAreNotBothInstalled(t *testing.T) {
+	for name, isOneBlock := range map[string]bool{"one block": true, "two blocks": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, setPolicy(periodPolicy))
+			var approvals []*Input
+			var proposals []*result
+			for _, change := range []certificate.Change{putPrincipal("eve", "Trainee"), traineePolicy} {
+				proposal := h.submit("admin-0", newGovernanceRequest(change), reviewRequired)
+				approval := h.sign("admin-1", newReview(proposal, true))
+				require.NoError(t, h.checkAtAdmission(approval))
+				h.commit(blockInterval, h.signCheck(0, proposal), h.signCheck(1, proposal))
+				approvals, proposals = append(approvals, approval), append(proposals, proposal)
+			}
+			if !isOneBlock {
+				h.commitWithoutChecks(blockInterval, approvals[0])
+				approvals = approvals[1:]
+			}
+			h.commitWithoutChecks(blockInterval, approvals...)
+			_, isRegistered := h.leader.Directory().FindPrincipal("eve")
+			require.Equal(t, "whether the first proposal is installed", isRegistered, true)
+			require.Equal(t, "the policy", h.leader.Directory().Policy().Text(), periodPolicy)
+			_, isDue := h.leader.Directory().FindDueCheck(0, proposals[1].index)
+			require.Equal(t, "whether a new check is due at once", isDue, true)
+			require.Equal(t, "whether that check fails", errors.Is(h.checkAtAdmission(approvals[len(approvals)-1]), ErrDisablesRestriction), true)
+		})
+	}
 }
 
 func TestProposalFromRules5WaitsForAnotherApproval(t *testing.T) {

@@ -344,9 +344,7 @@ func (e *executor) applyUse(input *Input) error {
 	if denial != 0 {
 		return errors.New("the cited approval cannot be used: " + denial.Description())
 	}
-	if request.Kind == certificate.RequestRedeem {
-		e.layer.hasRedemption = true
-	}
+	e.layer.hasRedemption = e.layer.hasRedemption || NeedsKnownTime(request)
 	value := use{isRevoked: cited.isRevocation, index: e.logSize}
 	if e.opensAttempt(request) {
 		value.attemptsLeft = e.startAttempt(request, &cited)

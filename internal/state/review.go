@@ -260,6 +260,7 @@ func (e *executor) applyReview(request *certificate.Request) error {
 	if !ok {
 		return errors.New("the reviewed request is not pending")
 	}
+	e.layer.hasRedemption = e.layer.hasRedemption || NeedsKnownTime(request)
 	e.putPending(previous.withReview(newReviewRecord(request)))
 	return nil
 }

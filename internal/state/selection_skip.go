@@ -100,7 +100,7 @@ func (s *selector) checkCandidate(input *Input) (status candidateStatus, isObsol
 	if s.base.checkActivations(input) != nil || s.base.checkApprovalIsProven(input) != nil || s.base.checkProposalIsChecked(input) != nil {
 		return candidateUnorderable, false
 	}
-	if request.Kind == certificate.RequestRedeem && s.draft.DefersRedemptions {
+	if NeedsKnownTime(request) && s.draft.DefersRedemptions {
 		s.HasDeferredRedemption = true
 		return candidateDeferred, false
 	}

@@ -128,6 +128,12 @@ func (d *Directory) HasUnloggedTimeStep(lag time.Duration) bool {
 	return d.Rules() >= certificate.Rules6 && min(lag, maxTimeLag) > d.clockOffset.duration+2*timeLagTolerance
 }
 
+// NeedsKnownTime reports whether request is a redemption or an approving review, which an omitted outage could make too late.
+// A member that doubts the log's time neither admits such a request nor votes for its acceptance, and as the leader defers it.
+func NeedsKnownTime(request *certificate.Request) bool {
+	return request.Kind == certificate.RequestRedeem || request.Kind == certificate.RequestReview && request.Approve
+}
+
 // isExpiredByWallClocks reports whether a time step prevents a redemption of cited. A use
 // window that starts at NotBefore is a time of day, so the whole lag applies to it.
 func (d *Directory) isExpiredByWallClocks(cited *citedApproval) bool {

@@ -9,8 +9,11 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// discontinuityMarker ends a ClockReply that has HasDiscontinuity set.
-const discontinuityMarker = 1
+// A ClockReply ends with a byte of these flags, unless it has none.
+const (
+	discontinuityFlag = 1 << iota
+	unloggedStepFlag
+)
 
 // ClockRequest asks for the receiver's times.
 type ClockRequest struct {
@@ -32,6 +35,8 @@ type ClockReply struct {
 	SteadyTime, CouncilTime certificate.Timestamp
 	// HasDiscontinuity reports that CouncilTime may omit an outage.
 	HasDiscontinuity bool
+	// HasUnloggedStep reports a recent step forward of the wall clock, for which decisions do not allow yet.
+	HasUnloggedStep bool
 }
 
 func (*ClockReply) messageType() messageType { return typeClockReply }
@@ -40,8 +45,15 @@ func (m *ClockReply) write(builder *cryptobyte.Builder) {
 	builder.AddUint64(uint64(m.RequestedAt))
 	builder.AddUint64(uint64(m.SteadyTime))
 	builder.AddUint64(uint64(m.CouncilTime))
+	var flags uint8
 	if m.HasDiscontinuity {
-		builder.AddUint8(discontinuityMarker)
+		flags |= discontinuityFlag
+	}
+	if m.HasUnloggedStep {
+		flags |= unloggedStepFlag
+	}
+	if flags != 0 {
+		builder.AddUint8(flags)
 	}
 }
 
@@ -49,7 +61,8 @@ func (m *ClockReply) read(input *cryptobyte.String) bool {
 	if !codec.ReadInt64(input, &m.RequestedAt) || !codec.ReadInt64(input, &m.SteadyTime) || !codec.ReadInt64(input, &m.CouncilTime) {
 		return false
 	}
-	m.HasDiscontinuity = !input.Empty()
-	var marker uint8
-	return !m.HasDiscontinuity || input.ReadUint8(&marker) && marker == discontinuityMarker
+	var flags uint8
+	hasFlags := input.ReadUint8(&flags)
+	m.HasDiscontinuity, m.HasUnloggedStep = flags&discontinuityFlag != 0, flags&unloggedStepFlag != 0
+	return !hasFlags || flags != 0 && flags <= discontinuityFlag|unloggedStepFlag
 }

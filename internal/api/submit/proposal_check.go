@@ -83,16 +83,18 @@ func (s *Service) submitAfterCheck(input *state.Input) {
 // waitForChecks logs this member's check of the proposal that input approves, and waits until the log has enough of them.
 func (s *Service) waitForChecks(ctx context.Context, input *state.Input) error {
 	var retryAt time.Time
+	var checkedChangeIndex uint64
 	for {
-		pending, isUnchecked := s.Machine.Directory().FindUncheckedProposal(input.Request())
+		directory := s.Machine.Directory()
+		pending, isUnchecked := directory.FindUncheckedProposal(input.Request())
 		if !isUnchecked {
 			return nil
 		}
-		if !time.Now().Before(retryAt) {
+		if !time.Now().Before(retryAt) || directory.GetLastChangeIndex() != checkedChangeIndex {
 			if err := s.logCheck(ctx, input.Principal(), pending); err != nil {
 				return err
 			}
-			retryAt = time.Now().Add(checkRetryInterval)
+			retryAt, checkedChangeIndex = time.Now().Add(checkRetryInterval), directory.GetLastChangeIndex()
 		}
 		if err := wait.Sleep(ctx, checkPollInterval); err != nil {
 			return err
@@ -133,14 +135,23 @@ func (s *Service) runProposalChecks(ctx context.Context) {
 			if _, isStarted := startedIndexes.LoadOrStore(pending.Index, true); !isStarted {
 				checks.Go(func() {
 					defer startedIndexes.Delete(pending.Index)
-					retryInterval := checkRetryInterval
 					if s.logCheck(ctx, pending.Request.Principal, pending) != nil {
-						retryInterval = failedCheckRetryInterval
+						_ = wait.Sleep(ctx, failedCheckRetryInterval)
+						return
 					}
-					_ = wait.Sleep(ctx, retryInterval)
+					s.waitUntilRetry(ctx, directory.GetLastChangeIndex())
 				})
 			}
 		}
 		_ = wait.Sleep(ctx, 50*time.Since(startedAt)) // keeps the search within 2% of one core
+	}
+}
+
+// waitUntilRetry returns after checkRetryInterval, or once a change set after the one at changeIndex may have outdated this member's statement.
+func (s *Service) waitUntilRetry(ctx context.Context, changeIndex uint64) {
+	ctx, cancel := context.WithTimeout(ctx, checkRetryInterval)
+	defer cancel()
+	for ctx.Err() == nil && s.Machine.Directory().GetLastChangeIndex() == changeIndex {
+		_ = wait.Sleep(ctx, checkPollInterval)
 	}
 }

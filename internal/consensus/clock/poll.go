@@ -12,6 +12,8 @@ const (
 	pollInterval = time.Second
 	// minPolledStep is the unconfirmed step above which a member polls its peers.
 	minPolledStep = 100 * time.Millisecond
+	// refutationLifetime is how long the peers' refutation of a step counts. It outlasts one lost round.
+	refutationLifetime = 3 * pollInterval
 )
 
 // Sample is one peer's reply to a Poll.
@@ -21,6 +23,7 @@ type Sample struct {
 	RequestedAt, ReceivedAt time.Duration
 	Steady, Council         certificate.Timestamp
 	HasDiscontinuity        bool
+	HasUnloggedStep         bool
 }
 
 func (s Sample) getCouncilBounds(now Reading) (lower, upper certificate.Timestamp) {
@@ -35,6 +38,10 @@ func (s Sample) getCouncilBounds(now Reading) (lower, upper certificate.Timestam
 type Poll struct {
 	startedAt time.Duration
 	samples   []Sample
+	// isForStep reports that StartStepRound started the round.
+	isForStep bool
+	// refutedUntil is the monotonic time until which IsStepRefuted holds.
+	refutedUntil time.Duration
 }
 
 // StartRound starts a round, and reports that, if none is open and c has an unconfirmed step, a lead or a discontinuity.
@@ -44,9 +51,34 @@ func (p *Poll) StartRound(c *Clock, now Reading, tipTime certificate.Timestamp) 
 	if _, isOpen := p.FindRound(now); isOpen || !isNeeded {
 		return false
 	}
-	p.startedAt, p.samples = now.Monotonic, p.samples[:0]
+	p.startedAt, p.samples, p.isForStep = now.Monotonic, p.samples[:0], false
 	return true
 }
+
+// StartStepRound is StartRound for a member with an unlogged step. It replaces a round from before the step, whose samples may be as old.
+func (p *Poll) StartStepRound(now Reading) bool {
+	if _, isOpen := p.FindRound(now); isOpen && p.isForStep {
+		return false
+	}
+	p.startedAt, p.samples, p.isForStep = now.Monotonic, p.samples[:0], true
+	return true
+}
+
+// RefuteStep records that not all hosts were suspended, if over faultLimit peers have had no unlogged step since this member's.
+func (p *Poll) RefuteStep(faultLimit int) {
+	refutingCount := 0
+	for _, sample := range p.samples {
+		if !sample.HasUnloggedStep {
+			refutingCount++
+		}
+	}
+	if p.isForStep && refutingCount > faultLimit {
+		p.refutedUntil = p.startedAt + refutationLifetime
+	}
+}
+
+// IsStepRefuted reports whether RefuteStep has just succeeded. That covers further steps too, since a clock can step faster than peers reply.
+func (p *Poll) IsStepRefuted(now Reading) bool { return now.Monotonic < p.refutedUntil }
 
 // FindRound returns the start of the latest round, and whether it still takes samples.
 func (p *Poll) FindRound(now Reading) (startedAt time.Duration, isOpen bool) {

@@ -6,11 +6,11 @@
 
 **Fix.** A member that sees an unlogged step also votes for no block that accepts a redemption, and as the leader defers them, as it does in a time discontinuity.
 
-**Cost.** If a quorum never logs the step, that member casts no such vote for 10 s. Beside f other faults, one stepped clock can then hold up the council for that long.
+**Cost.** If a quorum never logs the step, that member casts no such vote for 10 s. Beside f other faults, one stepped clock then held up the council, until it [asked its peers](stepped-clock-stalls-bare-quorum.md).
 
 **Also fixed.** After a time discontinuity, `get` printed the `expires_at` of an approval that had ended. It now omits it.
 
-**Left.** An approving review can still be ordered in that second. Leases, freezes and quotas last too long until the members restart, and no fix is safe: a member cannot tell a suspension from
+**Left.** Leases, freezes and quotas last too long until the members restart, and no fix is safe: a member cannot tell a suspension from
 a bad time source, which would then lift every freeze. Where the two times disagree, the council takes the one that denies.
 
 **Tests.** `TestFaultyMemberRedeemsNoApprovalBeforeATimeStepIsLogged` and `TestOutageThatHidesAClockCorrectionEndsApprovals`.
