@@ -141,3 +141,61 @@ func TestMonitorPassesOverACheckpointBeforeTheRetainedLog(t *testing.T) {
 		t.Errorf("a state file before the retained log gives %v, expected ErrNoSource", err)
 	}
 }
+
+// The members have deleted the snapshots of the held segments, so none has a base in the first segment.
+func TestEndlessSnapshotDoesNotDelayAFullReplay(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		h := newHeldHistory(t, false, 0)
+		honest := routeByPath("snapshot", serveSnapshotsFrom(h.newHandler(t), h.Source.Store.GetStart().LogSize), h.newHandler(t))
+		reader := newSmallReader(Config{
+			Council: func() *certificate.Council { return h.Chain.Council }, Site: "any", Timeout: 10 * time.Second,
+			Connect: func(id certificate.MemberID) (*http.Client, string, error) {
+				if id == 0 {
+					return &http.Client{Transport: tricklingTransport{handlerTransport{honest}}}, "http://member.invalid", nil
+				}
+				return &http.Client{Transport: handlerTransport{honest}}, "http://member.invalid", nil
+			},
+		})
+		reader.layout = historyLayout
+		startedAt := time.Now()
+		require.Value(reader.Replay(t.Context(), ReplayOptions{Full: true}))
+		if duration := time.Since(startedAt); duration < 10*time.Second || duration > time.Minute {
+			t.Errorf("the replay took %s of simulated time, expected one wait for member 0 of 10 s to 1 minute", duration)
+		}
+	})
+}
+
+// serveSnapshotsFrom makes handler pass over the snapshots before minIndex in a forward query.
+func serveSnapshotsFrom(handler http.Handler, minIndex uint64) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if index, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64); err == nil {
+			r.URL.RawQuery = "from=" + strconv.FormatUint(max(index, minIndex), 10)
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+func TestMonitorPassesOverOneCheckpointWithUnreadableTiles(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, testMemberCount).GrowKept(20)
+	outdated, oldStatePath := serveLedger(t, h, h.Source), filepath.Join(t.TempDir(), "old.json")
+	_, _, err := newHistoryReader(t, h, Config{}).Monitor(t.Context(), oldStatePath)
+	require.NoError(t, err)
+	h.GrowKept(200)
+	// No member can read the first tile, and a monitor may read no frames.
+	hideOldData := func(log *testLog) http.Handler {
+		return routeByPath("tile/0/000", http.NotFoundHandler(), routeByPath("frames", http.NotFoundHandler(), log.newHandler()))
+	}
+	current, old := hideOldData(serveLedger(t, h, h.Source)), hideOldData(outdated)
+	var warnings warningRecorder
+	newest, memberCount, err := newHistoryReader(t, h, Config{OnWarning: warnings.record}, old, current, current, current).Monitor(t.Context(), filepath.Join(t.TempDir(), "monitor.json"))
+	require.NoError(t, err)
+	require.Equal(t, "the log size", newest.LogSize, h.Chain.Tip.LogSize)
+	require.Equal(t, "the number of members that agree", memberCount, 3)
+	require.Equal(t, "whether a warning names member 0", strings.Contains(warnings.takeText(), "the checkpoint of member 0"), true)
+
+	_, _, err = newHistoryReader(t, h, Config{}, old, old, current, current).Monitor(t.Context(), filepath.Join(t.TempDir(), "monitor.json"))
+	require.Equal(t, "whether f + 1 such members are an outage", errors.Is(err, ErrNoSource), true)
+	_, _, err = newHistoryReader(t, h, Config{}, current, current, current, current).Monitor(t.Context(), oldStatePath)
+	require.Equal(t, "whether such a state file is an outage", errors.Is(err, ErrNoSource), true)
+}

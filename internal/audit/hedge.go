@@ -37,7 +37,17 @@ type readAttempt[T any] struct {
 
 // readHedged returns the first result of read, or one error for each of members. It starts the
 // next member after a failure or a delay. A member that is overtaken counts as failed.
-func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []logSource, read func(context.Context, logSource) (T, error)) (result T, failures []error) {
+func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []logSource, read func(context.Context, logSource) (T, error)) (T, []error) {
+	return readHedgedOrAbandon(ctx, r, size, members, read, func() (time.Duration, bool) { return 0, size == optionalRead })
+}
+
+// abandonmentRule reports whether a read is now an optionalRead, and by how much its wait for the last members exceeds the delay.
+type abandonmentRule func() (extraDelay time.Duration, isOptional bool)
+
+// readHedgedOrAbandon is readHedged for a read that can become optional.
+func readHedgedOrAbandon[T any](ctx context.Context, r *Reader, size readSize, members []logSource,
+	read func(context.Context, logSource) (T, error), checkOptional abandonmentRule,
+) (result T, failures []error) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -54,8 +64,8 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 			startedCount, hedge = index+1, time.After(r.getHedgeDelay(size)*time.Duration(index+1-len(failures)))
 		}
 		var abandonment <-chan time.Time
-		if size == optionalRead && startedCount == len(members) {
-			abandonment = r.startAbandonmentTimer(members, hasEnded, failures)
+		if extraDelay, isOptional := checkOptional(); isOptional && startedCount == len(members) {
+			abandonment = r.startAbandonmentTimer(members, hasEnded, failures, extraDelay)
 		}
 		select {
 		case <-hedge:
@@ -93,7 +103,7 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 }
 
 // startAbandonmentTimer returns the channel that ends an optionalRead, or nil while the members that have not ended must be awaited.
-func (r *Reader) startAbandonmentTimer(members []logSource, hasEnded []bool, failures []error) <-chan time.Time {
+func (r *Reader) startAbandonmentTimer(members []logSource, hasEnded []bool, failures []error, extraDelay time.Duration) <-chan time.Time {
 	faultLimit := r.config.Council().Membership().FaultLimit()
 	answers := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !logstore.IsMissing(err) })
 	if len(answers) <= faultLimit || len(members)-len(failures) > faultLimit {
@@ -101,7 +111,7 @@ func (r *Reader) startAbandonmentTimer(members []logSource, hasEnded []bool, fai
 	}
 	for index, member := range members {
 		if _, wasAbandoned := r.abandonedNames.Load(member.String()); !hasEnded[index] && !wasAbandoned {
-			return time.After(r.getHedgeDelay(optionalRead))
+			return time.After(r.getHedgeDelay(optionalRead) + extraDelay)
 		}
 	}
 	return time.After(0)

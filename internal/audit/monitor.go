@@ -107,7 +107,7 @@ func isRollback(smaller, larger *Observation) bool {
 
 // Monitor checks that the checkpoints of all members, and the one remembered in
 // the file at statePath, belong to one append-only log. It remembers and returns
-// the newest, and the number of members that served a valid one. A fork or a
+// the newest, and the number of members that served one of that log. A fork or a
 // rollback is a *Violation, and leaves the file unchanged.
 func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observation, memberCount int, err error) {
 	file := stateFile[Observation]{statePath, r.config.Council().ID(), "monitor"}
@@ -142,9 +142,11 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 		}
 	}
 	newest = observations[len(observations)-1]
-	if err := r.checkPrefixes(ctx, observations); err != nil {
+	skippedCount, err := r.checkPrefixes(ctx, observations)
+	if err != nil {
 		return nil, 0, err
 	}
+	memberCount -= skippedCount
 	if remembered == nil || newest.LogSize != remembered.LogSize || !newest.Time.Equal(remembered.Time) {
 		return newest, memberCount, file.save(newest)
 	}
@@ -157,30 +159,41 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 }
 
 // checkPrefixes compares each of the sorted observations with the last. One that cannot be compared hides no violation of another.
-func (r *Reader) checkPrefixes(ctx context.Context, observations []*Observation) (outageErr error) {
+// It skips those of up to f members with a warning, since a faulty member can serve any old checkpoint whose tiles no member can read.
+func (r *Reader) checkPrefixes(ctx context.Context, observations []*Observation) (skippedCount int, _ error) {
 	const minRetention = state.MinRetentionDays * 24 * time.Hour
 	newest := observations[len(observations)-1]
-	isCompared := map[tlog.Tree]bool{newTree(newest.LogSize, newest.Root): true}
+	results := map[tlog.Tree]error{newTree(newest.LogSize, newest.Root): nil}
+	var outageErrs []error
+	isStateSkipped := false
 	for _, observation := range slices.Backward(observations) {
 		tree := newTree(observation.LogSize, observation.Root)
-		if isCompared[tree] {
-			continue
+		err, isKnown := results[tree]
+		if !isKnown {
+			err = r.checkPrefix(ctx, observation, newest)
+			results[tree] = err
 		}
-		switch err := r.checkPrefix(ctx, observation, newest); {
+		switch {
 		case err == nil:
-			isCompared[tree] = true
 		case !errors.Is(err, ErrNoSource):
-			return err
+			return 0, err
 		// A monitor has no key with which to read the proof of a deletion, so it checks that the retention allows one.
 		case observation.source != "" && errors.Is(err, errDeletionRace) && newest.Time.Sub(observation.Time) >= minRetention:
+			skippedCount++
 			r.config.OnWarning(fmt.Errorf("%s serves a checkpoint of size %d, from %s, which precedes the retained log and is not compared",
 				observation.source, observation.LogSize, observation.Time.UTC().Format(time.RFC3339)))
 		default:
-			isCompared[tree] = true
-			outageErr = cmp.Or(outageErr, fmt.Errorf("compare the checkpoint of %s: %w", cmp.Or(observation.source, "the state file"), err))
+			isStateSkipped = isStateSkipped || observation.source == ""
+			outageErrs = append(outageErrs, fmt.Errorf("compare the checkpoint of %s: %w", cmp.Or(observation.source, "the state file"), err))
 		}
 	}
-	return outageErr
+	if isStateSkipped || len(outageErrs) > r.countToleratedClaims(len(observations)) {
+		return 0, outageErrs[0]
+	}
+	for _, err := range outageErrs {
+		r.config.OnWarning(err)
+	}
+	return skippedCount + len(outageErrs), nil
 }
 
 // loadObservation verifies the stored note again, so that a damaged file accuses nobody.

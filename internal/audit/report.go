@@ -289,8 +289,8 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	return r.checkCoverage(ctx, tip, logrecord.Range{}), nil
 }
 
-// newReportSelector also passes every entry that may end a lease or a freeze, and the uses of an
-// approval that Filter.Principal has only reviewed, or that is for an ancestor of Filter.Resource.
+// newReportSelector also passes every entry that may end a lease or a freeze, the uses of break-glass that Filter.Principal
+// may acknowledge, and the uses of an approval that it has only reviewed, or that is for an ancestor of Filter.Resource.
 func newReportSelector(filter logrecord.Filter) func([]byte) bool {
 	selectEntry := filter.NewSelector()
 	if filter.SelectsAll() {
@@ -300,7 +300,7 @@ func newReportSelector(filter logrecord.Filter) func([]byte) bool {
 	selectUse := (&logrecord.Filter{Action: filter.Action, Resource: root}).NewSelector()
 	return func(entry []byte) bool {
 		summary, _ := certificate.PeekEntry(entry) // selectEntry passes a malformed entry
-		if logrecord.IsSelfDescribing(&summary) {
+		if logrecord.IsSelfDescribing(&summary) || summary.BreakGlass && !summary.HasEffects {
 			return selectUse(entry)
 		}
 		return summary.HasEffects || selectEntry(entry)
@@ -337,6 +337,9 @@ func (r *reporter) addRequest(record *logrecord.Record) {
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
 		needsOperation = known.MatchesAncestor(record) && !known.Matches(record)
+	}
+	if record.Decision.Acknowledgment != nil { // nor is the principal who acknowledges it
+		known.Principal = ""
 	}
 	if needsOperation {
 		known.Resource = ""
@@ -422,6 +425,7 @@ func (r *reporter) emitRow(row *ReportRow) bool {
 	}
 	principal := r.filter.Principal
 	isInvolved := principal == "" || principal == row.Principal || r.filter.IsPrincipalChanged(row.Changes) ||
+		row.Acknowledgment != nil && row.Acknowledgment.Principal == principal ||
 		slices.ContainsFunc(row.Reviews, func(review ReportReview) bool { return review.Principal == principal })
 	if !isInvolved || row.needsOperation || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
 		return true

@@ -93,7 +93,7 @@ func (r *Reader) widenByRowLifetime(ctx context.Context, tip *certificate.Header
 	return retained.position, wideEnd, err
 }
 
-// collectRowResources returns the query of principal with the resources of its accepted reviews, its leases and its freezes, or nil if they are too many.
+// collectRowResources returns the query of principal with the resources of its accepted reviews and acknowledgments, its leases and its freezes, or nil if they are too many.
 func (r *Reader) collectRowResources(ctx context.Context, tip *certificate.Header, start, end position, principal string) (searchindex.Query, error) {
 	filter := &logrecord.Filter{Principal: principal}
 	query := newIndexQuery(filter)
@@ -131,7 +131,7 @@ func (r *Reader) collectRowResources(ctx context.Context, tip *certificate.Heade
 func findDependentSubject(record *logrecord.Record, principal string) *describe.Subject {
 	switch request := record.Request; {
 	case request == nil || request.Principal != principal:
-	case request.Kind == certificate.RequestReview && record.Decision.Outcome == certificate.OutcomeAccepted:
+	case (request.Kind == certificate.RequestReview || request.Kind == certificate.RequestAcknowledge) && record.Decision.Outcome == certificate.OutcomeAccepted:
 		return record.Subject
 	case describe.NewOperation(record.Entry).IsLasting():
 		return describe.NewSubject(request, nil)

@@ -66,6 +66,27 @@ func TestIndexedReportOfAPrincipalEqualsAScan(t *testing.T) {
 	}
 }
 
+func TestReportOfAPrincipalHasTheUsesThatItAcknowledged(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistoryWithPolicy(t, testMemberCount, mixedPolicy+`@break_glass permit (principal, action == Action::"breaker.open", resource);`).GrowKept(100)
+	newUse := func(resource string) *certificate.Request {
+		return &certificate.Request{Kind: certificate.RequestAction, Action: "breaker.open", Resource: resource, BreakGlass: true, Justification: "fire"}
+	}
+	acknowledged := newUse("site1/bay1")
+	h.CommitBlock(newUse("site1/bay1"), acknowledged, newUse("site2/bay1"))
+	h.GrowKept(100).CommitBlock(&certificate.Request{Kind: certificate.RequestAcknowledge, Principal: "reviewer", Target: acknowledged.AsTarget()})
+	h.GrowKept(1000).CertifySearchIndex()
+	reader, queryCount := newCountingReader(t, h)
+	for _, report := range []func(context.Context, logrecord.Filter, func(*ReportRow) bool) (Coverage, error){reader.Report, reader.ReportAll} {
+		var ids []certificate.RequestID
+		require.Value(report(t.Context(), logrecord.Filter{Principal: "reviewer"}, func(row *ReportRow) bool { ids = append(ids, row.ID); return true }))
+		if !slices.Equal(ids, []certificate.RequestID{acknowledged.ID}) {
+			t.Errorf("the report has the requests %v, expected only %v", ids, acknowledged.ID)
+		}
+	}
+	require.Equal(t, "whether the index is used", queryCount.Load() > 0, true)
+}
+
 func TestIndexedParquetExportEqualsAScan(t *testing.T) {
 	t.Parallel()
 	h, _ := newIndexedHistory(t)

@@ -131,24 +131,36 @@ func (r *Reader) findSnapshot(ctx context.Context, tip *certificate.Header, quer
 	}
 	var mutex sync.Mutex
 	var fallback *verifiedSnapshot
+	// fallbackDuration is the shortest time in which a member has sent a snapshot that is not good.
+	var fallbackDuration time.Duration
+	// With a fallback, the last f members get the time that a snapshot has taken, and not streamTimeout.
+	checkOptional := func() (time.Duration, bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return 2 * fallbackDuration, query.isOptional || fallback != nil
+	}
 	hasAnswer := false
 	size := bulkRead
 	if query.isOptional {
 		size = optionalRead
 	}
 	found, err := retryUntilTimeout(ctx, r, r.config.Timeout, func() (*verifiedSnapshot, []error) {
-		found, failures := readHedged(ctx, r, size, r.listBlockSources(), func(ctx context.Context, source logSource) (*verifiedSnapshot, error) {
+		found, failures := readHedgedOrAbandon(ctx, r, size, r.listBlockSources(), func(ctx context.Context, source logSource) (*verifiedSnapshot, error) {
+			startedAt := time.Now()
 			snapshot, err := r.findSnapshotIn(ctx, tip, source, query)
 			if err != nil || isGood(snapshot) {
 				return snapshot, err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if duration := time.Since(startedAt); fallback == nil || duration < fallbackDuration {
+				fallbackDuration = duration
+			}
 			if fallback == nil || (snapshot.digestIndex < fallback.digestIndex) == query.isForward {
 				fallback = snapshot
 			}
 			return nil, errNoSnapshot
-		})
+		}, checkOptional)
 		// A member that is busy or down may have the snapshot, so a few answers count only at the timeout.
 		answers := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errors.Is(err, errNoSnapshot) })
 		hasAnswer = hasAnswer || len(answers) > 0
