@@ -112,3 +112,25 @@ func TestDecisionOfADeletedPendingEntryFailsNoSearch(t *testing.T) {
 		}
 	})
 }
+
+func TestHistoryOfADecisionOutlastsItsPendingEntry(t *testing.T) {
+	var approved, denied *client.Result
+	runWithDeletedStart(t, func(t *testing.T, f *fixture) {
+		approved = apitest.Submit(t, f.client, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+		denied = apitest.Submit(t, f.client, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+	}, func(t *testing.T, f *fixture) {
+		ctx, auditor := apitest.NewContext(t), apitest.NewSigner("auditor-0")
+		f.approveRequest(approved, "eng-0001", "eng-0002")
+		apitest.Submit(t, f.client, "eng-0001", certificate.Request{Kind: certificate.RequestReview, Target: denied.Entry.Request.AsTarget()}, certificate.OutcomeAccepted)
+		page := require.Value(f.client.Search(ctx, auditor, []string{"firmware"}, 0))
+		decisions := slices.DeleteFunc(page.Results, func(result *client.Result) bool { return result.Entry.Kind != certificate.EntryDecision })
+		histories, err := f.client.GetHistories(ctx, auditor, decisions)
+		require.NoError(t, err)
+		reviewCounts := map[certificate.Outcome]int{}
+		for _, history := range histories {
+			reviewCounts[history.Current.Entry.Decision.Outcome] = len(history.ListCitations(certificate.RequestReview))
+		}
+		require.Equal(t, "the reviews of the approval", reviewCounts[certificate.OutcomeApproved], 2)
+		require.Equal(t, "the reviews of the denial", reviewCounts[certificate.OutcomeDenied], 1)
+	})
+}

@@ -86,14 +86,14 @@ func (s *Service) readHistory(ctx context.Context, caller reader, index uint64, 
 		}
 	default:
 		progress.Cause, err = s.explainDenial(ctx, caller, latest, slices.Max(indexes))
-		if err != nil || len(indexes) == 1 {
+		if err != nil || len(indexes) == 1 && latest.Kind != certificate.EntryDecision {
 			return indexes, progress, err
 		}
 	}
 	if notCurrent != nil && !isFinal(segment.PositionAfter(&tip)) {
 		return nil, nil, s.ReportRefusal(notCurrent)
 	}
-	citations, err := s.findCitations(ctx, latest.Request.Key(), indexes[0], isFinal)
+	citations, err := s.findCitations(ctx, latest.Request.Key(), s.findCitationStart(latest, indexes[0]), isFinal)
 	if latest.Decision.Outcome == certificate.OutcomePending { // a later citation may be a redemption, which holds the approval
 		citations = slices.DeleteFunc(citations, func(citation uint64) bool { return citation >= tip.LogSize })
 	}
@@ -159,6 +159,8 @@ func (s *Service) readEntry(ctx context.Context, index uint64) (*certificate.Ent
 // request of entry, which is at index, and the later of them.
 func (s *Service) findOwnEntries(ctx context.Context, index uint64, entry *certificate.Entry) (indexes []uint64, latest *certificate.Entry, err error) {
 	switch {
+	case entry.Kind == certificate.EntryDecision && entry.Decision.RelatedIndex < min(index, s.Store.GetStart().LogSize): // the pending entry is deleted
+		return []uint64{index}, entry, nil
 	case entry.Kind == certificate.EntryDecision:
 		return []uint64{entry.Decision.RelatedIndex, index}, entry, nil
 	case entry.Decision.Outcome != certificate.OutcomePending:
@@ -170,6 +172,14 @@ func (s *Service) findOwnEntries(ctx context.Context, index uint64, entry *certi
 	}
 	latest, err = s.parseProved(proved)
 	return slices.Compact([]uint64{index, proved.Index}), latest, err
+}
+
+// findCitationStart returns the first index at which a retained entry can cite the request of latest, whose first retained entry is at firstIndex.
+func (s *Service) findCitationStart(latest *certificate.Entry, firstIndex uint64) uint64 {
+	if latest.Kind == certificate.EntryDecision {
+		return min(firstIndex, max(latest.Decision.RelatedIndex, s.Store.GetStart().LogSize))
+	}
+	return firstIndex
 }
 
 // describePending holds a read slot, because it may evaluate the policy or parse a change set.
