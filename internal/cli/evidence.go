@@ -1,16 +1,22 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 )
 
 func newEvidenceCommand() *cobra.Command {
@@ -31,6 +37,8 @@ type evidenceReport struct {
 	// IsEntryDeleted says that the entry at Index has been deleted after the council's retention.
 	IsEntryDeleted bool   `json:"entry_is_deleted,omitzero"`
 	Path           string `json:"file,omitzero"`
+	// NeedsNewCertificate says that only retired keys certify that the key was current at Index.
+	NeedsNewCertificate bool `json:"needs_new_certificate,omitzero"`
 }
 
 func newEvidenceReport(council *certificate.Council, evidence *certificate.Evidence) (*evidenceReport, error) {
@@ -69,6 +77,9 @@ func (r *evidenceReport) print(output io.Writer) {
 		fmt.Fprintf(output, "CONVICTED: member %d signed two conflicting statements\n", r.Member)
 	case r.MayBeRollback:
 		fmt.Fprintf(output, "ROLLBACK: member %d is faulty or lost part of its disk, since a view change conflicts with another of its statements\n", r.Member)
+	case r.NeedsNewCertificate:
+		fmt.Fprintf(output, "LOGGED: member %d signed two conflicting statements while the key was current, as retired keys certify; "+
+			"`bulwark evidence list --out` saves a current certificate\n", r.Member)
 	default:
 		fmt.Fprintf(output, "RETIRED KEY: a former key of member %d signed two conflicting statements, possibly after its retirement\n", r.Member)
 	}
@@ -112,7 +123,7 @@ func newEvidenceListCommand() *cobra.Command {
 		}),
 	}
 	flags.addTo(command)
-	command.Flags().Var((*filePathValue)(&outputDirectory), "out", "write each proof to a file in this `directory`")
+	command.Flags().Var((*filePathValue)(&outputDirectory), "out", "write each proof, and the certificate of its entry, to files in this `directory`")
 	return command
 }
 
@@ -131,7 +142,9 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 	for _, found := range stated {
 		byIndex[found.Index], isDeleted[found.Index] = found.Evidence, found.IsDeleted
 	}
+	certificates := make(map[uint64]*certificate.Certificate)
 	for _, result := range results {
+		certificates[result.Certificate.Index] = result.Certificate
 		byIndex[result.Certificate.Index], isDeleted[result.Certificate.Index] = result.Evidence(), false
 	}
 	reports := []*evidenceReport{}
@@ -154,8 +167,46 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 		if err := writeOutputFile(report.Path, evidence.Encode()); err != nil {
 			return nil, err
 		}
+		if proved := certificates[index]; proved != nil {
+			if err := writeOutputFile(getEvidenceCertificatePath(report.Path), proved.Encode()); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return reports, nil
+}
+
+func getEvidenceCertificatePath(evidencePath string) string {
+	return strings.TrimSuffix(evidencePath, ".evidence") + ".certificate"
+}
+
+// applyCertificate dates evidence by the certificate of its entry, in the file at path, if that exists.
+func (r *evidenceReport) applyCertificate(council *certificate.Council, evidence *certificate.Evidence, path string) error {
+	proved, err := parseInputFile(path, certificate.ParseCertificate)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	entry, err := certificate.ParseEntry(proved.Entry)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if logged := (&client.Result{Entry: entry}).Evidence(); logged == nil || !bytes.Equal(logged.Encode(), evidence.Encode()) {
+		return fmt.Errorf("%s: entry %d does not hold this evidence", path, proved.Index)
+	}
+	err = cmp.Or(proved.VerifyInclusion(), council.AuthenticateHeader(&proved.CertifiedHeader))
+	switch wasKeyCurrent := evidence.IsKeyCurrentAt(council, proved.Index); {
+	case err == nil:
+		r.setVerdict(evidence, wasKeyCurrent)
+	case errors.Is(err, certificate.ErrSupersededMembership):
+		r.NeedsNewCertificate = wasKeyCurrent
+	default:
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	r.Index = proved.Index
+	return nil
 }
 
 func newEvidenceVerifyCommand() *cobra.Command {
@@ -163,7 +214,7 @@ func newEvidenceVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Verify an evidence file offline",
-		Long:  "Verify an evidence file offline. Exits 0 if it is valid, and 1 if not.\nEvidence against a retired key convicts its member only if it was logged before the retirement.",
+		Long:  "Verify an evidence file offline. Exits 0 if it is valid, and 1 if not.\nEvidence against a retired key convicts its member only if it was logged before the retirement.\nThe .certificate file that \"evidence list --out\" saves beside FILE shows that.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			council, err := flags.loadCouncil()
@@ -175,6 +226,9 @@ func newEvidenceVerifyCommand() *cobra.Command {
 				return err
 			}
 			report, err := newEvidenceReport(council, evidence)
+			if err == nil && !report.IsKeyCurrent {
+				err = report.applyCertificate(council, evidence, getEvidenceCertificatePath(arguments[0]))
+			}
 			if err != nil {
 				return err
 			}
