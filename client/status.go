@@ -43,6 +43,8 @@ type MemberStatus struct {
 	BlockTime                    certificate.Timestamp
 	// BlockAge is the age of the last block in the council's time. It is 0 from earlier releases.
 	BlockAge time.Duration
+	// DiskWait is how long the oldest unfinished write has waited for the member's disk. It is 0 from earlier releases.
+	DiskWait time.Duration
 	// ClockOffset is the member's clock minus the local clock.
 	ClockOffset time.Duration
 	// RoundTrip is the duration of the call, without connection set-up.
@@ -210,6 +212,7 @@ func (c *Client) fetchStatus(ctx context.Context, token string, e *endpoint) (Me
 		LatencyP99:         time.Duration(response.GetLatencyP99Us()) * time.Microsecond,
 		LatencySampleCount: int(response.GetLatencySampleCount()),
 	}
+	status.DiskWait = time.Duration(response.GetDiskWaitUs()) * time.Microsecond
 	status.MissingEntryCount, status.DamagedSegmentCount = response.GetMissingEntryCount(), int(response.GetDamagedSegmentCount())
 	status.FirstLocalIndex, status.EvictedEndIndex = response.GetFirstLocalIndex(), response.GetEvictedEndIndex()
 	for _, key := range response.GetPublicKeys() {

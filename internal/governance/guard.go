@@ -16,7 +16,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-const retryInterval = 250 * time.Millisecond
+const (
+	retryInterval = 250 * time.Millisecond
+	// maxDiskWait is twice the interval between the syncs of a member's log.
+	maxDiskWait = time.Second
+	// stallDetectionDelay exceeds maxDiskWait by the longest time for which an idle member writes nothing.
+	stallDetectionDelay = 2 * time.Second
+)
 
 // MembershipGuard compares a membership change with the statuses of the current members.
 type MembershipGuard struct {
@@ -29,9 +35,11 @@ type MembershipGuard struct {
 
 // CheckChange refuses a membership that could halt the council or lose its log if it took effect
 // now. It repeats a failed check for RetryTimeout, in which a running member loads a key from `member rotate`.
+// A change that lowers the fault margin must pass again after stallDetectionDelay, so that no disk had stalled before the call.
 func (g *MembershipGuard) CheckChange(ctx context.Context, next *certificate.Membership) error {
-	deadline := time.Now().Add(g.RetryTimeout)
+	deadline, stallsVisibleAt := time.Now().Add(g.RetryTimeout), time.Now().Add(stallDetectionDelay)
 	for {
+		remainingDelay := time.Until(stallsVisibleAt)
 		statuses, err := g.FetchStatuses()
 		if err != nil {
 			return err
@@ -46,6 +54,15 @@ func (g *MembershipGuard) CheckChange(ctx context.Context, next *certificate.Mem
 		probeUnlistedKeys(ctx, next, statuses)
 		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), checkConvictedMachines(current, next, statuses, g.ReplacedIDs))
 		err = cmp.Or(permanentErr, CheckStayingMembers(current, next, statuses), CheckAbsentMembers(council, next, statuses))
+		if err == nil && lowersFaultMargin(current, next, statuses) {
+			if remainingDelay > 0 {
+				if err := wait.Sleep(ctx, remainingDelay); err != nil {
+					return err
+				}
+				continue
+			}
+			err = checkStayingDisks(current, next, statuses)
+		}
 		if err == nil {
 			return nil
 		}

@@ -18,6 +18,11 @@ func (m *member) GetHealth() replica.Health {
 	return m.explainLoading(health)
 }
 
+// MeasureDiskWait implements api.Backend.
+func (m *member) MeasureDiskWait() time.Duration {
+	return m.status.Load().MeasureDiskWait(time.Since(m.startedAt))
+}
+
 // GetTimes implements api.Backend.
 func (m *member) GetTimes() replica.Times { return m.status.Load().GetTimes(m.readClock()) }
 

@@ -66,6 +66,17 @@ func (s *Status) TrackProgress(previous *Status, storedHeight uint64) {
 	}
 }
 
+// MeasureDiskWait returns how long the oldest unfinished write of the WAL or the log has waited at the monotonic time now.
+func (s *Status) MeasureDiskWait(now time.Duration) (wait time.Duration) {
+	if s.signals.writingSince != 0 {
+		wait = now - s.signals.writingSince
+	}
+	if s.signals.storedHeight < s.Height {
+		wait = max(wait, now-s.signals.storedAt)
+	}
+	return wait
+}
+
 // AssessHealth returns the health at the monotonic time now, which may be long after s if the replica is blocked.
 func (s *Status) AssessHealth(now time.Duration) Health {
 	if s.State != StateVoting {

@@ -10,8 +10,10 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -72,6 +74,23 @@ func TestMembershipChangeKeepsCopiesOfTheLog(t *testing.T) {
 	c.waitForOutput("so 1 more can stop", "status")
 	c.waitForOutput(`ok +log +no member reports a gap`, "doctor")
 	c.proposeChange("put-members", replacement)
+}
+
+func TestReplacementIsRefusedFromTheStartOfAStall(t *testing.T) {
+	t.Parallel()
+	for _, directory := range []string{signer.WALDirectory, ledger.LogDirectory} {
+		t.Run(directory, func(t *testing.T) {
+			t.Parallel()
+			c := startCouncil(t)
+			id := c.proposeChange("put-members", c.createReplacement(2))
+			c.faults[3].stalledDirectory.Store(&directory)
+			// The check is repeated, so its last error depends on whether member 3 has ceased to vote by then.
+			c.checkMatch(`no review was signed: (only 2 of the 4 new members are voting|the members \[3\] have waited for their disks)`, c.approveProposal(id, exitFailure))
+			c.faults[3].stalledDirectory.Store(nil)
+			c.waitForOutput("so 1 more can stop", "status")
+			c.approveProposal(id, exitSuccess)
+		})
+	}
 }
 
 func TestReplacementAtTheSameAddressIsNotAVoter(t *testing.T) {

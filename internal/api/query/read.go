@@ -154,6 +154,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) 
 		BlockTimeUs:        int64(status.BlockTime),
 		ClockTimeUs:        int64(times.Steady),
 		BlockAgeUs:         times.Council.Sub(status.BlockTime).Microseconds(),
+		DiskWaitUs:         s.backend.MeasureDiskWait().Microseconds(),
 		AbsentPeerEpochs:   map[uint32]uint64{},
 		ViewChangeCount:    status.ViewChangeCount,
 		EvidenceCount:      status.EvidenceCount,

@@ -19,6 +19,7 @@ import (
 // Backend supplies what only GetStatus reports.
 type Backend interface {
 	GetHealth() replica.Health
+	MeasureDiskWait() time.Duration
 	ListPublicKeys() []certificate.PublicKey
 }
 

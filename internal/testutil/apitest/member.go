@@ -193,6 +193,9 @@ func (c *Council) isBusy() bool {
 // GetHealth implements api.Backend.
 func (m *Member) GetHealth() replica.Health { return replica.Health{State: m.Status().State} }
 
+// MeasureDiskWait implements api.Backend.
+func (*Member) MeasureDiskWait() time.Duration { return 0 }
+
 // ListPublicKeys implements api.Backend. The council signs for its members, so they report none.
 func (m *Member) ListPublicKeys() []certificate.PublicKey { return nil }
 

@@ -1765,6 +1765,8 @@ type GetStatusResponse struct {
 	LogVerifierIds    []uint32 `protobuf:"varint,52,rep,packed,name=log_verifier_ids,json=logVerifierIds,proto3" json:"log_verifier_ids,omitempty"`
 	// The members that are not convicted, but that the log shows to be faulty or to have lost part of their disk.
 	RolledBackIds []uint32 `protobuf:"varint,53,rep,packed,name=rolled_back_ids,json=rolledBackIds,proto3" json:"rolled_back_ids,omitempty"`
+	// How long the oldest unfinished write of the member's WAL or log has waited for the disk.
+	DiskWaitUs    int64 `protobuf:"varint,54,opt,name=disk_wait_us,json=diskWaitUs,proto3" json:"disk_wait_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2035,6 +2037,13 @@ func (x *GetStatusResponse) GetRolledBackIds() []uint32 {
 		return x.RolledBackIds
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetDiskWaitUs() int64 {
+	if x != nil {
+		return x.DiskWaitUs
+	}
+	return 0
 }
 
 type GetIdentityRequest struct {
@@ -4050,7 +4059,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\xea\v\n" +
+	"\x10GetStatusRequest\"\x8c\f\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -4088,7 +4097,9 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x11verified_sequence\x182 \x01(\x04R\x10verifiedSequence\x12-\n" +
 	"\x12verifying_sequence\x183 \x01(\x04R\x11verifyingSequence\x12(\n" +
 	"\x10log_verifier_ids\x184 \x03(\rR\x0elogVerifierIds\x12&\n" +
-	"\x0frolled_back_ids\x185 \x03(\rR\rrolledBackIds\x1a?\n" +
+	"\x0frolled_back_ids\x185 \x03(\rR\rrolledBackIds\x12 \n" +
+	"\fdisk_wait_us\x186 \x01(\x03R\n" +
+	"diskWaitUs\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aC\n" +
