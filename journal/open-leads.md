@@ -5,7 +5,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could lose data or mislead
 
-- `GetHistory` refuses a decision whose pending entry is deleted, with the rest of its call. A report's backlog is bounded in rows, not in bytes.
+- A report's backlog is bounded in rows, not in bytes.
 - An import takes `expires_at:string` as an attribute that ends no access, as its type asks. The diff of an administrator's suspension lacks the mark `SUSPENDS admin`.
 - New members have logged no time step, and so lower the council's until they do.
 - By estimate, a client cannot follow over 2,000 membership changes at once, or read 64 pending requests with 680 uncounted reviews each.
