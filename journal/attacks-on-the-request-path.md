@@ -47,6 +47,7 @@ These findings remain:
   ```
 
 A search with `--stability` ran out of its 16 GB after two minutes with six workers. Its one finding was a wait of 253 ms against 250, 3 s after 45,000 requests a second, which was not traced.
+The memory [is now limited](bugs/tests/stability-search-exhausts-memory.md).
 
 ## Both designs in the simulator
 

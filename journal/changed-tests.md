@@ -483,3 +483,29 @@ The rows that their authors wrote above are accurate. No limit, load or seed of 
 
 Without the rule "An inline input that no block orders goes in a batch", `leader_inlines_forgeries_in_place_of_requests` now stays within its bounds, probably because a late leader gets no inline requests.
 The rule's check therefore names `acknowledgements_are_withheld_beside_a_flood_of_batches`, which waits 1.31 s without it, against a bound of 1.2 s. Neither attack has changed.
+
+## Review of what the fifth release had loosened
+
+By a model that wrote none of these changes. It ran each restored test.
+
+| Test or workload | Verdict |
+|---|---|
+| promises `checkAnswer`, for an inactive principal | **Weaker, against the earlier review, and now stricter than before.** Its 3.5 s on each side of a period of 2 s covered every instant, a suspended contractor could be refused at any time, and a conflict passed after the expiry. `REVOKED` now needs a logged ID and a period or suspension that the model has accepted, with no staleness for the client. A conflict is a violation from 3.5 s after the expiry was certified. That [found a bug](bugs/api/expired-key-reads-through-a-conflict.md). `TestAlteredRetryGetsAConflictOnlyWhileItsPrincipalMayBeActive` has each limit from both sides. |
+| promises `checkTiming` | Looser by this reviewer, in one case: a refused request is not timed for P7, as one that is built to be invalid never was. The altered retry of an expired principal had waited 5.6 and 5.9 s on separate machines, because a client waits 5 s for a member that withholds its refusal. The refusal of a valid request is still a violation. |
+| The bounds | Restored in the manual: 4,500 units a second, 300 for a principal, the p99 under a leader that stays, urgent requests and ten equivocating leaders. The simulator had no load above 2,000 requests a second outside stress runs, and timed no honest urgent request. `incident_test.go` and the search now have both. |
+| The scenario `incident` | It has its equivocation again. |
+| The scenarios' targets | Every attack has the manual's bound or a lower limit, with gateways and with light clients, and redemptions count too. `leader-slow` and `leader-censors-site` went from 1.5 to 1.2 s, `ten-mute-colluders` from 5 to 3.5 s, and `leader-site-frozen-peak` from 1 s to 600 ms. `TestEveryAttackMissesATargetJustOverItsBound` keeps that so. |
+| sim `padding-leader-beside-a-busy-principal` | Restored to 2,000 requests a second from 1,750. It passes at 4 seeds of 4. |
+| sim `overload-of-slow-hosts`, as first written | Restored as `overload-of-slow-hosts-beside-floods`. It passes at 6 seeds of 6. |
+| sim `TestRollingRestartAfterClockCorrectionKeepsDeciding` | Restored to 2 s from the restart. |
+| sim `TestStartupGraceCoversLateLeader` | The old form was wrong once a restart of all members needed a view change. `TestLeaderThatRestartsLateCostsOneViewChange` has its restart and its limit, and allows exactly that view change. |
+| provision `TestGenesisHoldsARegistryOfAnySize` | Restored to 80 MiB, except under `-short`. |
+| sim `TestSlowLeaderIsReplacedOrWithinItsBound`; the pacemaker's tests of overdue time | The old ones required a mechanism, which no promise names. A leader may stay if the p99 is 450 ms, and the new test holds every wait to that. |
+| sim `TestTimeoutAtTheDecidingVoteKeepsTheBlock`, state `TestLargeInputGetsATurnBesideFloods` | The commit timeout is 1.14 s again. Costly requests now have turns instead of a draw. |
+| client `TestBadRequestIsRefusedOnceEnoughMembersAgree`, `TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne`, `TestDisputedEntriesDoNotDelayListPending` | The old ones were wrong, as the earlier review says: each required an answer from fewer members, or sooner, than a right answer allows. |
+| evidence `TestSplitProposalIsFoundBeforeSettleTimeout` | Its promise is not kept, and `TestLeaderWithTwoCutsForOneHeightIsConvicted` is its expected failure. |
+| sim `isBlockedByFence` | Looser twice, and required by the fence. With f members that withhold or delay their votes, and one more that may not vote in the view, only a view change gives a quorum. The second form adds delayed votes to withheld ones. The waits are still scored. It could hide a replacement by load during a restart, so `TestRestartInAnIncidentReplacesNoLeader` allows none. The handover is now a known issue. |
+| lab `TestExternalFaultMustNotDependOnTheLeader` | Required: it demanded the refusal of what the lab now does. `TestExternalFaultHitsTheSiteWhoseLeadershipTheMembersRecorded` checks the site that such a fault hits. |
+| relay `TestLeaderSendsALargeCutToOneMemberOfAnotherSite` | Stricter: it was renamed `TestLeaderSendsALargeCutToOneMemberOfEachSite`, with all five cases unchanged and a sixth. |
+| The simulator's proposals | Weaker: `ignore-problems` skipped the logged checks. Simulated members now check and log as an API server does, and `TestApprovalOfAProposalIsOrderedOnlyAfterAnHonestCheck` has a Byzantine leader, f false checks and a restart. The random safety runs still propose only memberships, which need no check. |
+| `test/cases` | Not restored. Nothing searches `proxy`, the archive, mirrors or upgrades at random. |

@@ -23,6 +23,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/sim"
 )
 
+// workerMemorySize is the heap of one worker, beyond which the garbage collector runs more often. The largest runs keep about 1 GiB alive.
+const workerMemorySize = 3 << 29
+
 type searchOptions struct {
 	config                      sim.SearchConfig
 	duration                    time.Duration
@@ -44,6 +47,7 @@ func newSearchCommand() *cobra.Command {
 		PreRunE: func(*cobra.Command, []string) error { return options.prepare() },
 		RunE: func(command *cobra.Command, _ []string) error {
 			debug.SetGCPercent(200) // runs allocate fast
+			debug.SetMemoryLimit(int64(options.config.WorkerCount) * workerMemorySize)
 			if options.strategy != nil {
 				return options.replayStrategy(command.Context())
 			}
@@ -53,7 +57,7 @@ func newSearchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&options.duration, "duration", time.Minute, "how long to search")
 	flags.Uint64Var(&options.config.Seed, "seed", 0, "seed of the search; give each machine another")
-	flags.IntVar(&options.config.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of runs in parallel, each using up to about 2 GB")
+	flags.IntVar(&options.config.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of runs in parallel, each using up to about 1.5 GiB")
 	flags.IntVar(&options.config.MemberCount, "members", 0, "council size (default: a mix from 4 to 31, or the replayed strategy's)")
 	flags.IntVar(&options.config.LinkMegabits, "link-megabits", 1000, "bandwidth between two sites in Mbit/s; the bounds are promised from 1000")
 	flags.BoolVar(&options.config.IsStability, "stability", false, "search floods and overloads for a view change or a slow recovery, instead of attacks for a long wait")

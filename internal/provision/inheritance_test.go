@@ -38,7 +38,11 @@ func assembleSuccessor(t *testing.T, members []certificate.Member, resourceCount
 func TestGenesisHoldsARegistryOfAnySize(t *testing.T) {
 	members := chaintest.New(t, 4).NewMembership(1, 4).Members()
 	var genesisSizes []int
-	for _, resourceCount := range []int{1, 4000} {
+	largeCount := 80 << 20 / 1000 // 80 MiB, which exceeds the limit on the entries of a genesis
+	if testing.Short() {
+		largeCount = 4000
+	}
+	for _, resourceCount := range []int{1, largeCount} {
 		directory := assembleSuccessor(t, members, resourceCount)
 		genesisSizes = append(genesisSizes, len(require.Value(os.ReadFile(filepath.Join(directory, memberdir.GenesisEntriesFile)))))
 		_, inherited := statetest.LoadSuccessor(t, directory)

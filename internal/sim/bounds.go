@@ -18,6 +18,7 @@ const (
 	ClassCorrectLeader      Class = "correct_leader"
 	ClassHostilePrincipals  Class = "hostile_principals"
 	ClassStability          Class = "stability"
+	ClassUrgent             Class = "urgent"
 	ClassSafety             Class = "safety"
 )
 

@@ -25,3 +25,13 @@ func TestFinishedScenarioIsGarbageCollected(t *testing.T) {
 	}
 	runtime.KeepAlive(subtest) // as the parent of a parallel test does
 }
+
+func TestOutcomeKeepsNoSimulationAlive(t *testing.T) {
+	strategy := &Strategy{MemberCount: 4, RequestRate: 30, LinkMegabits: 1000, DurationMs: 100}
+	finished, outcome := weak.Make(strategy), RunStrategy(t.Context(), strategy, Trace{})
+	runtime.GC()
+	if finished.Value() != nil {
+		t.Error("the run and its strategy are still reachable from the outcome")
+	}
+	runtime.KeepAlive(outcome)
+}

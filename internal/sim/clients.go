@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
@@ -29,9 +28,9 @@ func (p principal) Sign(message []byte) ([64]byte, error) {
 
 // clients holds the principals and what they have sent.
 type clients struct {
-	proposer, reviewer   principal
-	engineers, colluders []principal
-	requests             []*certificate.Request
+	proposer, reviewer, responder principal
+	engineers, colluders          []principal
+	requests                      []*certificate.Request
 	// shedCount counts refusals for overload. longestWait is that of an admitted request.
 	shedCount   int
 	longestWait time.Duration
@@ -59,6 +58,9 @@ func (s *simulation) createPrincipals(engineerCount, colluderCount int) (changes
 	for i := range colluderCount { // A responder's urgent requests use reserved capacity.
 		s.clients.colluders = append(s.clients.colluders, create(fmt.Sprint(colluderPrefix, i), certificate.RoleResponder))
 	}
+	if s.config.hasResponder {
+		s.clients.responder = create("responder-0", certificate.RoleResponder)
+	}
 	return changes
 }
 
@@ -81,20 +83,54 @@ func (s *simulation) createAction(sender principal) *certificate.Request {
 
 // submitChange has one administrator propose change, and another approve it.
 func (s *simulation) submitChange(change certificate.Change, targets []*node) {
-	changes := certificate.ChangeSet{change}
-	if changes.MayDisableRestriction() && cmp.Or(s.config.rules, certificate.LatestRules) >= certificate.Rules6 { // simulated members have no API server, which checks a proposal
-		changes = append(changes, certificate.Change{Kind: certificate.ChangeIgnoreProblems})
-	}
-	proposal := s.signRequest(must(certificate.NewGovernanceRequests(changes, ""))[0], s.clients.proposer)
+	proposal := s.signProposal(change)
 	s.submitUntilOrdered(proposal, targets)
 	s.repeat(50*time.Millisecond, func() bool {
 		if !s.isOrdered(proposal) {
 			return true
 		}
-		review := &certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true}
-		s.submitUntilOrdered(s.signRequest(review, s.clients.reviewer), targets)
+		approval := s.signApproval(proposal)
+		s.submitUntilOrdered(approval, targets)
+		if (certificate.ChangeSet{change}).MayDisableRestriction() {
+			s.logChecksUntilOrdered(approval, s.nodes)
+		}
 		return false
 	})
+}
+
+func (s *simulation) signProposal(change certificate.Change) *certificate.Request {
+	return s.signRequest(must(certificate.NewGovernanceRequests(certificate.ChangeSet{change}, ""))[0], s.clients.proposer)
+}
+
+func (s *simulation) signApproval(proposal *certificate.Request) *certificate.Request {
+	return s.signRequest(&certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true}, s.clients.reviewer)
+}
+
+// logChecksUntilOrdered has each running one of members check the proposal of approval and log the result, as its API server would.
+// A Byzantine member passes every proposal.
+func (s *simulation) logChecksUntilOrdered(approval *certificate.Request, members []*node) {
+	s.repeat(100*time.Millisecond, func() bool {
+		for _, member := range members {
+			if p := member.process; p != nil {
+				p.post(0, func() { p.logCheck(approval) })
+			}
+		}
+		return !s.isOrdered(approval)
+	})
+}
+
+func (p *process) logCheck(approval *certificate.Request) {
+	directory := p.machine.Directory()
+	pending, isUnchecked := directory.FindUncheckedProposal(approval)
+	self, isMember := directory.Membership().Find(p.node.id)
+	if !isUnchecked || !isMember || p.node.isHonest() && directory.GetPendingChanges(pending).Check() != nil {
+		return
+	}
+	if statement, isDue := directory.FindDueCheck(self.ID, pending.Index); isDue {
+		if signed, err := p.keyring.SignDeclaration(self.SigningKey, statement); err == nil {
+			p.replica.Submit(p.readClocks(), []*state.Input{state.NewStatementInput(*signed)})
+		}
+	}
 }
 
 // isOrdered reports that a certificate can exist for request.

@@ -64,10 +64,12 @@
 //   - correct_leader, hostile_principals: other requests, and runs without Byzantine
 //     members. No correct leader may be replaced.
 //   - stability: a run with a [Stress]. Latency must return to normal, with no view change.
+//   - urgent: the urgent requests of such a run, which keep the bound for one Byzantine leader.
 //
 // The clients run package failover, and each member's API port runs package admission. The clients are a gateway at
 // each site, or with light_clients 1,000 clients. They start connected, and make no reads. byzantine_api says whether
 // Byzantine members serve or withhold the clients' requests. Without it they withhold, and gateways use only honest members.
+// A skewed load with request_rate 2000 and device_rate 2400 is that of an incident, the highest for which the bounds hold.
 //
 // Byzantine members follow the protocol except for the strategy's tactics:
 //

@@ -115,13 +115,14 @@ func RunStrategy(ctx context.Context, strategy *Strategy, trace Trace) *Outcome 
 	r.outcome.SimulatedSeconds, r.outcome.Digest = (r.now - r.startedAt).Seconds(), r.result.Digest
 	r.outcome.RequestCount, r.outcome.LeaderCount = len(r.load.calls), len(r.tenures)
 	r.outcome.work = int(r.eventCount) + r.verifiedCount/4 + r.checker.proposedSize*len(r.nodes)/64
-	return &r.outcome
+	return new(r.outcome) // a pointer into r would keep the whole simulation alive
 }
 
 // addFinalScores adds the scores that are known only at the end of a run.
 func (r *livenessRun) addFinalScores() {
 	if r.stress != nil {
 		r.outcome.addScore(ClassStability, r.stress.scoreRecovery())
+		r.outcome.addScore(ClassUrgent, r.stress.scoreUrgentCalls())
 		return
 	}
 	r.scoreWaitingCalls()
@@ -133,7 +134,7 @@ func (r *livenessRun) startCouncil() {
 	s.layout, s.walOptions = segment.Layout{FrameBits: 8, SegmentBits: 20}, wal.Options{FileSize: 1 << 20}
 	s.network.siteCount, s.network.links = countSites(strategy.MemberCount), &links{megabits: strategy.LinkMegabits}
 	s.network.useNationalDelays()
-	s.isLivenessRun = true
+	s.isLivenessRun, s.config.hasResponder = true, strategy.Stress != nil && strategy.Stress.UrgentRate > 0
 	for site := 0; strategy.HasLeaderOrder && site < s.network.siteCount; site++ {
 		s.config.LeaderOrder = append(s.config.LeaderOrder, formatSite(site))
 	}

@@ -26,6 +26,9 @@ const (
 	largeFraction = 0.03
 )
 
+// The bounds hold up to the load of an incident. With a skewed load, these rates are about 4,500 units a second, and 300 of the busiest principal.
+const incidentRequestRate, incidentDeviceRate = 2000, 2400
+
 // largeShapes are drawn with equal probability.
 var largeShapes = []requestShape{{paddingSize: 1000}, {paddingSize: 1000}, {paddingSize: 2000}, {paddingSize: 4000}, {gateCount: 60}}
 
@@ -126,6 +129,11 @@ func (r *livenessRun) startLoad() {
 	}
 	r.clients.observeCommit = func(member *process, commit *consensus.Commit) { r.getPort(member).resolveCommit(commit) }
 	r.clients.observeRefusal = func(member *process, input *state.Input, err error) { r.getPort(member).resolveRefusal(input, err) }
+	if r.strategy.DeviceRate > 0 {
+		r.repeatEvery(time.Second/time.Duration(r.strategy.DeviceRate), func() {
+			r.startCall(makeInput(r.makeRequest(choose(r.simulation, r.clients.engineers[tailStart:]...), r.getTrueTime(), requestShape{})), r.drawSite())
+		})
+	}
 	if r.strategy.Stress != nil {
 		r.startStress()
 		return

@@ -48,6 +48,10 @@ func (g generator) drawStrategy() *Strategy {
 	if g.IntN(10) == 0 { // A handover to a site whose leader has failed comes after a hold-down of 10 s.
 		strategy.HasLeaderOrder, strategy.DurationMs, strategy.RequestRate = true, 14_000, min(strategy.RequestRate, 100)
 	}
+	if strategy.RequestRate == incidentRequestRate && g.IntN(2) == 0 {
+		strategy.DeviceRate = incidentDeviceRate
+	}
+	strategy.ByzantineAPI = pickOption(g, "", apiWithhold, apiWithhold, apiServe)
 	if g.IntN(5) == 0 {
 		strategy.Restart = g.drawRestart()
 	}
@@ -213,6 +217,7 @@ func (g generator) mutateSetting(strategy *Strategy) {
 		strategy.Byzantine = other.Byzantine
 	case 3:
 		strategy.RequestRate, strategy.LightClients, strategy.IsLoadSkewed = other.RequestRate, other.LightClients, other.IsLoadSkewed
+		strategy.DeviceRate, strategy.ByzantineAPI = other.DeviceRate, other.ByzantineAPI
 	case 4:
 		strategy.DurationMs, strategy.HasLeaderOrder = other.DurationMs, other.HasLeaderOrder
 	case 5:
@@ -250,6 +255,7 @@ func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*
 			})
 		}
 	}
+	reduce(func(s *Strategy) *int { return &s.DeviceRate }, 0)
 	reduce(func(s *Strategy) *int { return &s.RequestRate }, 30, 300)
 	if !isSizeFixed {
 		reduce(func(s *Strategy) *int { return &s.MemberCount }, 4, 7)
@@ -266,7 +272,7 @@ func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*
 		})
 	}
 	reduce(func(s *Strategy) *int { return &s.DurationMs }, 1500)
-	for _, name := range []string{"LightClients", "IsLoadSkewed", "HasLeaderOrder"} {
+	for _, name := range []string{"LightClients", "ByzantineAPI", "IsLoadSkewed", "HasLeaderOrder"} {
 		changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), name) })
 	}
 	for index := range strategy.Tactics {

@@ -12,6 +12,9 @@ var (
 	cpuPercents = []int{100, fastHostPercent, slowHostPercent, slowHostPercent, 200, 250}
 )
 
+// drawnUrgentRate is that of every drawn overload.
+const drawnUrgentRate = 20
+
 // drawStressStrategy returns floods, overloads or both, under a correct leader. Byzantine followers
 // add load and complain, so that one honest complaint replaces the leader, and may withhold their votes.
 func (g generator) drawStressStrategy() *Strategy {
@@ -22,6 +25,9 @@ func (g generator) drawStressStrategy() *Strategy {
 	}
 	for range pickOption(g, 0, 0, 0, 1, 1, 3) {
 		strategy.Stress.PeakRates = append(strategy.Stress.PeakRates, g.drawLogInt(4000, 60_000))
+	}
+	if len(strategy.Stress.PeakRates) > 0 {
+		strategy.Stress.UrgentRate = drawnUrgentRate
 	}
 	for range max(pickOption(g, 0, 1, 1, 2, 3), 1-len(strategy.Stress.PeakRates)) {
 		strategy.Tactics = append(strategy.Tactics, g.drawLoadTactic(strategy))
@@ -61,7 +67,7 @@ func (g generator) mutateStressStrategy(parent *Strategy) *Strategy {
 		case choice == 2:
 			child.Stress.CPUPercent = other.Stress.CPUPercent
 		case choice == 3:
-			child.Stress.PeakRates = other.Stress.PeakRates
+			child.Stress.PeakRates, child.Stress.UrgentRate = other.Stress.PeakRates, other.Stress.UrgentRate
 		case choice < 6 && count < maxTacticCount || count == 0:
 			child.Tactics = append(child.Tactics, g.drawLoadTactic(child))
 		case choice == 6:

@@ -73,3 +73,17 @@ func TestRecoveryFromCostlyFloodsOfTwelvePrincipals(t *testing.T) {
 		stressCase{r.stress, t}.addHonestLoad(300, 12, requestShape{gateCount: 371}, false)
 	})
 }
+
+// The scores excuse this handover, which the restarted member's fence forces.
+func TestRestartBesideWithheldVotesReplacesNoLeader(t *testing.T) {
+	t.Parallel()
+	outcome := requireWithinBounds(t, &Strategy{
+		Seed: 1, MemberCount: 7, Byzantine: "last", RequestRate: 100, LinkMegabits: 1000, DurationMs: 2000,
+		Restart: &Restart{Member: "one", StartMs: 200, DowntimeMs: 100}, Tactics: []Tactic{{Action: "withhold", Messages: []string{"Votes", "PrepareQC"}}},
+	})
+	var err error
+	if outcome.LeaderCount > 1 {
+		err = fmt.Errorf("%d members have led", outcome.LeaderCount)
+	}
+	require.ExpectFailure(t, "2 members have led", err)
+}

@@ -84,3 +84,37 @@ func TestSmallChangeSetDoesNotHideSlowMachines(t *testing.T) {
 	s.requireCertificate(s.nodes[1:], 2*time.Second)
 	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
 }
+
+// The Byzantine leader and its ally pass the proposal, and list its approval in their batches. The honest members check it only later.
+func TestApprovalOfAProposalIsOrderedOnlyAfterAnHonestCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		forbiddenAction string
+		isHarmless      bool
+	}{"harmless": {"floodgate.open", true}, "misspelled": {"floodgate.opne", false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, 7, 0, 1)
+			byzantine, honest := s.nodes[:2], s.nodes[2:]
+			previous := honest[0].process.machine.Directory().Policy()
+			forbid := fmt.Sprintf(`@id("limit") forbid (principal, action == Action::%q, resource) when { context.percent > 200 };`, test.forbiddenAction)
+			proposal := s.signProposal(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policy + "\n" + forbid})
+			s.submit(proposal, byzantine[0])
+			s.require(s.runUntil(time.Second, func() bool { return s.isOrdered(proposal) }), "the proposal to be ordered")
+			approval, logSize := s.signApproval(proposal), s.checker.getTip().LogSize
+			s.logChecksUntilOrdered(approval, byzantine)
+			s.runFor(time.Second)
+			s.require(s.checker.getTip().LogSize == logSize+2, "the checks of both Byzantine members in the log")
+			s.sendNamedBatch(byzantine[1], makeInput(approval))
+			s.submitUntilOrdered(approval, s.nodes)
+			s.runFor(3 * time.Second)
+			s.require(!s.isOrdered(approval) && getStatus(honest[0]).View == 0, "no approval and no view change after f checks")
+
+			cutPower(s.nodes) // the checks must outlast a restart and a view change
+			restorePower(s.nodes)
+			s.logChecksUntilOrdered(approval, honest[:1])
+			isInstalled := s.runUntil(4*time.Second, func() bool { return honest[0].process.machine.Directory().Policy().Digest() != previous.Digest() })
+			s.require(isInstalled == test.isHarmless && s.isOrdered(approval) == test.isHarmless, "the approval of the harmless proposal only")
+			s.requireCertificate(honest, 2*time.Second)
+		})
+	}
+}

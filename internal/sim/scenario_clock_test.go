@@ -46,9 +46,10 @@ func TestRollingRestartAfterClockCorrectionKeepsDeciding(t *testing.T) {
 			t.Run(fmt.Sprint(memberCount, "_members_", offset), func(t *testing.T) {
 				s := startScenario(t, memberCount)
 				s.restartWithWallOffset(s.nodes, offset)
+				deadline := s.now + 2*time.Second
 				// A request takes its ID from the log, and would expire in the first block after the step.
 				s.require(s.runUntil(time.Second, func() bool { return s.getLogLead() > offset/2 }), "a block at the new time")
-				s.requireCertificate(s.nodes, 2*time.Second)
+				s.requireCertificate(s.nodes, deadline-s.now)
 				setWallOffsets(s.nodes, 0)
 				for _, member := range slices.Backward(s.nodes) {
 					s.restartWithWallOffset([]*node{member}, 0)

@@ -51,6 +51,26 @@ func TestRestartedMembersJoinComplaintOfBareQuorum(t *testing.T) {
 	s.requireCertificate(s.nodes[2:], time.Second)
 }
 
+// The members' fences need one view change. The late leader must cause no other, and no longer wait than at a first start.
+func TestLeaderThatRestartsLateCostsOneViewChange(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	for _, member := range s.nodes {
+		must(member.process.store.Sync()) // a commit from the WAL would end the grace period
+	}
+	cutPower(s.nodes)
+	for _, member := range slices.Backward(s.nodes[1:]) {
+		member.start()
+		s.runFor(300 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	restorePower(s.nodes)
+	s.requireCertificate(s.nodes, time.Second)
+	s.runFor(3 * time.Second)
+	s.requireVoting(s.nodes, 100*time.Millisecond)
+	s.require(getStatus(s.nodes[1]).View == 1, "one view change")
+}
+
 func TestStartupGraceCoversLateLeader(t *testing.T) {
 	t.Parallel()
 	s := createScenario(t, Config{Seed: 1, MemberCount: 4})

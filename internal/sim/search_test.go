@@ -93,7 +93,14 @@ func checkGeneratedStrategies(t *testing.T, maxRound, mutationCount int) {
 		for _, feature := range child.listFeatures() {
 			isDrawn[feature] = true
 		}
+		isDrawn["withheld calls of gateways"] = isDrawn["withheld calls of gateways"] || child.Byzantine != "" && child.ByzantineAPI == apiWithhold && !child.LightClients
+		isDrawn["the load of an incident"] = isDrawn["the load of an incident"] || child.DeviceRate == incidentDeviceRate && child.IsLoadSkewed
 		strategy = child
+	}
+	for _, setting := range []string{"withheld calls of gateways", "the load of an incident"} {
+		if !isDrawn[setting] {
+			t.Errorf("no strategy has %s", setting)
+		}
 	}
 	for name, action := range actions {
 		for _, variant := range append([]string{""}, action.variants...) {

@@ -37,6 +37,8 @@ type Config struct {
 	TraceMessages bool
 	// rules is the version of the genesis, or 0 for the latest.
 	rules certificate.RulesVersion
+	// hasResponder registers an honest principal that may send urgent requests.
+	hasResponder bool
 }
 
 // Result describes a finished run.

@@ -23,9 +23,11 @@ type Strategy struct {
 	Seed        uint64 `json:"seed"`
 	MemberCount int    `json:"member_count"`
 	// Byzantine is a key of placements. It chooses f members, or none if it is empty.
-	Byzantine    string `json:"byzantine,omitempty"`
-	RequestRate  int    `json:"request_rate"`
-	LightClients bool   `json:"light_clients,omitempty"`
+	Byzantine   string `json:"byzantine,omitempty"`
+	RequestRate int    `json:"request_rate"`
+	// DeviceRate further ordinary requests a second stand for the devices' redemptions. The least busy principals share them equally.
+	DeviceRate   int  `json:"device_rate,omitempty"`
+	LightClients bool `json:"light_clients,omitempty"`
 	// ByzantineAPI is what Byzantine members do with the requests of clients. If it is empty,
 	// they withhold those of light clients, and gateways are restricted to the honest members.
 	ByzantineAPI string `json:"byzantine_api,omitempty"`
@@ -168,6 +170,7 @@ func (s *Strategy) validate() error {
 	err := cmp.Or(
 		checkRange("member_count", s.MemberCount, certificate.MinMemberCount, MaxMemberCount),
 		checkRange("request_rate", s.RequestRate, 1, maxRequestRate),
+		checkRange("device_rate", s.DeviceRate, 0, maxRequestRate),
 		checkRange("link_megabits", s.LinkMegabits, 1, MaxLinkMegabits),
 		checkRange("duration_ms", s.DurationMs, 1, maxMilliseconds),
 		checkRange("the number of tactics", len(s.Tactics), 0, maxTacticCount),

@@ -20,6 +20,7 @@ const (
 const (
 	minCPUPercent, maxCPUPercent = 100, 1000
 	maxCoreCount                 = 64
+	maxUrgentRate                = 300
 	maxPeakRate                  = 100_000
 )
 
@@ -30,6 +31,8 @@ type Stress struct {
 	CPUPercent int `json:"cpu_percent"`
 	// PeakRates replace the strategy's request rate, each for an equal part of its duration.
 	PeakRates []int `json:"peak_rates,omitempty"`
+	// UrgentRate is the urgent requests a second of an honest responder, each of which must meet the bound for one Byzantine leader.
+	UrgentRate int `json:"urgent_rate,omitempty"`
 	// MemberCores, unless it is 0, gives each member a host of its own with that many cores.
 	MemberCores int `json:"member_cores,omitempty"`
 	// ClientCores, unless it is 0, has the clients of each site share a host with that many cores. Otherwise they take no CPU time.
@@ -41,6 +44,7 @@ type Stress struct {
 func (s *Stress) validate() error {
 	err := cmp.Or(
 		checkRange("stress.cpu_percent", s.CPUPercent, minCPUPercent, maxCPUPercent),
+		checkRange("stress.urgent_rate", s.UrgentRate, 0, maxUrgentRate),
 		checkRange("stress.member_cores", s.MemberCores, 0, maxCoreCount),
 		checkRange("stress.client_cores", s.ClientCores, 0, maxCoreCount),
 		checkRange("stress.timeout_ms", s.TimeoutMs, 0, maxMilliseconds),
@@ -57,7 +61,8 @@ type stressRun struct {
 	// clientHosts is indexed by site, and has no hosts unless the Stress has ClientCores.
 	clientHosts [maxSiteCount]*host
 	// loadEndsAt is 0 during the lead-in.
-	loadEndsAt time.Duration
+	loadEndsAt  time.Duration
+	urgentCalls []*call
 }
 
 // startStress starts the honest load, and returns after the lead-in.
@@ -74,6 +79,9 @@ func (r *livenessRun) startStress() {
 		stress.clientHosts[site] = r.newHost(options.ClientCores, options.CPUPercent)
 	}
 	stress.scheduleRequest()
+	if options.UrgentRate > 0 {
+		r.repeatEvery(time.Second/time.Duration(options.UrgentRate), stress.startUrgentCall)
+	}
 	r.runFor(leadInDuration)
 	r.startedAt, stress.loadEndsAt = r.now, r.now+convertToDuration(r.strategy.DurationMs)
 }
@@ -95,6 +103,24 @@ func (r *stressRun) scheduleRequest() {
 		r.startCall(makeInput(r.drawHonestRequest()), r.drawSite())
 		r.scheduleRequest()
 	})
+}
+
+func (r *stressRun) startUrgentCall() {
+	request := r.makeRequest(r.clients.responder, r.getTrueTime(), requestShape{})
+	request.Urgent = true
+	r.urgentCalls = append(r.urgentCalls, r.startCall(makeInput(request), r.drawSite()))
+}
+
+// scoreUrgentCalls compares the longest wait of an urgent call with oneLeaderBound.
+func (r *stressRun) scoreUrgentCalls() (score Score) {
+	for _, sent := range r.urgentCalls {
+		wait := min(r.measureWait(sent), r.getCallTimeout())
+		if ratio := float64(wait) / float64(oneLeaderBound); ratio > score.Ratio {
+			score = Score{ratio, fmt.Sprintf("the urgent request sent at %s waited %s; the bound is %s; %s",
+				roundDuration(sent.sentAt-r.startedAt), roundDuration(wait), oneLeaderBound, sent.describeStages())}
+		}
+	}
+	return score
 }
 
 func (r *stressRun) getEndTime() time.Duration {

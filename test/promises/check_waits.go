@@ -55,7 +55,8 @@ type viewSighting struct {
 func (c *checker) checkTiming(observations []observation) {
 	var submissions []*observation
 	for i := range observations {
-		if o := &observations[i]; o.Member == viaClient && !o.IsRead && !o.MustFail && !o.IsHostile {
+		// checkAnswer reports the refusal of any valid request. That of an invalid one waits up to 5 s for each member that has a copy.
+		if o := &observations[i]; o.Member == viaClient && !o.IsRead && !o.MustFail && !o.IsHostile && o.Answer != answerRefusal {
 			submissions = append(submissions, o)
 		}
 	}
@@ -102,6 +103,7 @@ func (c *checker) checkWaits(submissions []*observation, exemptPeriods []period,
 		if !c.Expect(checkWaitBound, wait <= bound, "%v waited %v with at most f faults, expected at most %v", o, wait, bound) {
 			second := int(o.SentAt.Sub(c.StartAt).Seconds())
 			c.SlowSeconds[second] = max(c.SlowSeconds[second], wait.Milliseconds())
+			c.recordLoadLag(waited)
 		}
 	}
 	c.Counts["waits with at most f faults"] = len(waits)
@@ -111,6 +113,13 @@ func (c *checker) checkWaits(submissions []*observation, exemptPeriods []period,
 	if len(sameLeaderWaits) > 0 {
 		p99 := summarizeWaits(sameLeaderWaits)["p99"]
 		c.Expect(checkWaitBound, p99 <= sameLeaderBound.Milliseconds(), "p99 without a view change is %d ms, expected at most %v", p99, sameLeaderBound)
+	}
+}
+
+// recordLoadLag reports the load machine's own lag in each second of a wait that was too long.
+func (c *checker) recordLoadLag(waited period) {
+	for second := int(waited.start.Sub(c.StartAt).Seconds()); second < len(c.LoadLags) && c.getFaultTime(time.Duration(second)*time.Second) <= waited.end; second++ {
+		c.SlowSecondLoadLags[second] = c.LoadLags[second].Milliseconds()
 	}
 }
 

@@ -25,10 +25,12 @@ type report struct {
 	ExemptPeriods []string `json:"exempt_periods"`
 	// SlowSeconds has, by the second of its submission, the longest wait in milliseconds that violated P7.
 	SlowSeconds map[int]int64 `json:"slow_seconds,omitempty"`
+	// SlowSecondLoadLags has record.LoadLags, in milliseconds, for the seconds of those waits.
+	SlowSecondLoadLags map[int]int64 `json:"slow_second_load_lag_ms,omitempty"`
 }
 
 func newReport() *report {
-	return &report{Counts: map[string]int{}, AfterOverloadMilliseconds: map[int]int64{}, SlowSeconds: map[int]int64{}}
+	return &report{Counts: map[string]int{}, AfterOverloadMilliseconds: map[int]int64{}, SlowSeconds: map[int]int64{}, SlowSecondLoadLags: map[int]int64{}}
 }
 
 func (r *report) addTotals(recorded *record) {
