@@ -40,4 +40,4 @@ for 30 days for a key, and 7 for a suspended principal. Otherwise the redemption
 
 **Changed tests.** Those of the guess in `key_status_upgrade_test.go` now stop at version 4, whose decisions a replay must still reproduce.
 The case `rules/old_approval_ignores_surplus_approver` waited only for version 4, which lasts about a second in an upgrade, and so still failed. It now waits for version 5.
-`TestMemberProvesTheApproversBeforeItAdmitsARedemption` went with the search at admission.
+The test of the search at admission went with that search.

@@ -38,7 +38,7 @@ The code changed after each search, so none of 30 minutes has run on the final o
 These findings remain:
 
 - If the only honest member of a light client's pool restarts and the others withhold its calls, the client waits for that member's catch-up, and does not leave the pool.
-  The wait was 1.4 s against a bound of 1 s. `TestCallLeavesAPoolWhoseHonestMemberRestarts` is its expected failure.
+  The wait was 1.4 s against a bound of 1 s. `TestCallLeavesAPoolWhoseHonestMemberRestarts` shows that it is [fixed since](withheld-calls.md).
 - A handover to the preferred site crossed a seal, and was repeated in the next epoch. The run scored that as the replacement of a correct leader, which is a fault of the scoring. Another handover was scored so because it passed through the view of a correct leader.
 - With 31 members, a light client sent one call to six members, of which no honest one admitted it, and had no certificate after 3.6 s. That is not traced. The run takes about a minute, and a later seed may not show it, so it has no expected failure:
 

@@ -256,7 +256,7 @@ A model that did not write the port read each test of the simulator, the pacemak
 | pacemaker `TestCostlyBlocksExtendTheCommitTimeoutWithinALimit`, `TestBusyHostsAreOwedLess`, and the cause `silent on slow machines` | Timeouts on slow machines | Restored as two causes and `TestBusyHostsRaiseTheTimeoutButNotItsUsualValue` |
 | pacemaker's five tests of a shared or a new leader's extension, and its two of the service rate | Allowances for a leader that executes | Gone: the leader's duty does not depend on the load. Sim `TestTenCensoringLeadersAreReplacedInTime` checks the sum. |
 | pacemaker `TestSealRestartsNoTimer`, `TestLeaderKeepsItsTenureAtAMemberThatLeftAlone` | Seals give a leader no time | A seal now ends the timers, and is refused in a view's first 2T. The attack `seals void the manifests` checks the bound. |
-| pacemaker's three tests of overdue time | A leader that is always nearly late is replaced | **Gone, and the behaviour too.** [An open bug](bugs/consensus/nearly-late-leader-stays.md) has what that costs. |
+| pacemaker's three tests of overdue time | A leader that is always nearly late is replaced | **Gone, and the behaviour too.** [That bug](bugs/consensus/nearly-late-leader-stays.md) has what it cost. |
 | The disabled rules for obsolete inputs and for the consensus goroutine | That their tests can fail | Restored. That for the chain in flight had no rule left to disable. |
 
 A liveness run excuses the handover that a fence and withheld votes force. It required that nothing was committed since the fence began, which a vote from before the restart could falsify. It now requires a fence and 200 ms without a commit.

@@ -96,8 +96,8 @@ A model read that code, and found no safety error and four of liveness. The rand
 | Finding | Fix | Test |
 |---|---|---|
 | Relays that delay a proposal and two QCs, each just inside the relay timeout, had a correct leader replaced | Drop the relay at half of the overdue limit | `TestSlowRelaysCauseNoViewChange` |
-| The leader's direct copy displaced an equal relayed block during its verification, so a member that was behind did the work twice | Displace only different entries | `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain` |
-| A past leader could add blocks for its old view. They used the one preverifier, and could pass for an expired proposal of its successor. | Take entries only from the current view, and skip a replaced leader's queue | `TestFormerLeaderCannotSupplyBlocks`, for the first part |
+| The leader's direct copy displaced an equal relayed block during its verification, so a member that was behind did the work twice | Displace only different entries | Gone with the relayed blocks |
+| A past leader could add blocks for its old view. They used the one preverifier, and could pass for an expired proposal of its successor. | Take entries only from the current view, and skip a replaced leader's queue | `TestFormerLeaderCannotSupplyCuts`, for the first part |
 | Invalid blocks counted toward the processing delay, and so lengthened their leader's timeouts | Count a block once it has executed | none |
 
 ## Two faults that the lab's targets and the independent check found later

@@ -53,4 +53,4 @@ the nearest quorum. `TestDisputedEntriesDoNotDelayListPending` expected a list f
 
 With every answer 3 s late, `TestTimeoutAppliesToEachHistoryBatch` then failed in 2 of 60 runs. The first guess was a fourth round trip within its timeout, but a trace showed a livelock. Two of four members
 seemed frozen, so the read started over after the other two had answered, and had dropped those answers when the slow ones arrived. A read now keeps each member's claim of an absence, which stays valid because it
-was made after the read began. The test is unchanged, and passed 200 runs. `TestSlowMembersCompleteTheQuorumOfAReadThatStartedOver` fails without the fix.
+was made after the read began. The test is unchanged, and passed 200 runs. `TestSlowMembersCompleteTheQuorumOfAReadThatAskedOthersAgain` fails without the fix.

@@ -40,7 +40,7 @@ before and 43 µs after, and the process took 2.99, 3.00 and 2.95 CPU seconds be
 
 ## What the copies hid
 
-These tests passed with the copies, and fail with the product. No bound, seed or load was changed. Each is now an expected failure, which tries seeds until one fails.
+These tests passed with the copies, and fail with the product. No bound, seed or load was changed. Each became an expected failure, and passes on the [present request path](request-path.md).
 
 | Test | Copy | Product | Cause |
 |---|---|---|---|

@@ -113,9 +113,9 @@ These tests of `internal/sim` failed at their last run, which preceded the last 
 | `TestForwardedObsoleteInputsDoNotDelayRequests` | It probably counts the members' signatures too. |
 | Five expected failures | They no longer occur, and are not converted. |
 
-**The port loosened limits, which must be restored or replaced by checks as strict.** `TestSlowLeaderIsReplaced` keeps a leader whose waits stay within 450 ms. `TestFloodingPrincipalIsLimitedAndDelaysNobody` allows 7,000 entries
+**The port loosened limits, which have [since been reviewed](changed-tests.md#review-of-the-new-request-path).** `TestSlowLeaderIsReplacedOrWithinItsBound` keeps a leader whose waits stay within 450 ms. `TestFloodingPrincipalIsLimitedAndDelaysNobody` allows 7,000 entries
 a second instead of 4,200. `TestTimeoutAtTheDecidingVoteKeepsTheBlock` and `TestSecondNewViewOfAViewIsIgnored` wait for the commit timeout of 3 s, and `TestFetchedBaseChainSurvivesViewChanges` has smaller blocks.
-Nobody has checked the deleted tests: about 25 of the simulator, 15 of the pacemaker, all of the old pool, and two transcripts.
+That review also covers the deleted tests: about 25 of the simulator, 15 of the pacemaker, all of the old pool, and two transcripts.
 
 Not run: the planted bugs, the disabled rules, the search, `BenchmarkBattery`, `test/promises`, light clients, and a machine for each member. The simulator charges no CPU time for selection.
 In `relays-colluders` honest members answer `NOT_READY`, perhaps because they enter a bulk catch-up; that is not traced.

@@ -76,7 +76,7 @@ Another model reviewed the design before it was built. It confirmed the intersec
 | No limit on those handovers | One false position in a bare quorum makes views change every few milliseconds. | They pause after f + 1 failed views. `TestFalsePositionInABareQuorumChangesViewsWithBackoff` |
 | In a stall, count the members without a fence | Byzantine members say that they vote, and withhold. The ordinary timeout then took 660 ms in `rejoins-during-a-restart`. | Any fence counts in a stall, which took 240 ms. Every complaint in the simulator's attacks now claims a fence too. |
 | Everything after a fresh view is fresh | A seal of an earlier view can already have begun the next epoch. | Only a seal above the quorum's locks ends the fence. Transcript `fence_seal` |
-| Every prepare vote is within the window | A proposal was not. A new leader whose base was at the end of the window proposed one height above the fence. | A leader has the same limit. `TestLeaderProposesOnlyWithinTheVoteWindow` |
+| Every prepare vote is within the window | A proposal was not. A new leader whose base was at the end of the window proposed one height above the fence. | A leader had the same limit while a proposal was its vote. `TestMemberVotesOnlyWithinTheVoteWindow` now covers every vote. |
 
 `TestFenceCoversEveryEarlierVoteOfASmallModel` runs the real computation on every state of a model with 4 to 7 members, two epochs and two views, and on every subset of replies. It takes
 the three rules above as given, and the simulator checks those. The model was written after the first version of the code, not before it. It must fail with a quorum or a fence that is one too small.

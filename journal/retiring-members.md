@@ -71,5 +71,5 @@ I first meant to delete it too, but a machine that is replaced at its own addres
 Also `TestMembershipIsVerifiedOnceEverySegmentHasAnHonestCopy`, `TestLogVerificationEndsWithItsMembershipAndItsDisk`, `TestRetiringMembersStaySourcesAfterFurtherChanges`,
 `TestReplacedMemberServesStreamsToItsSuccessor` and `TestCheckVerification`.
 
-`TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub` demanded that a listing show damage which changes no listing. `TestDamageWithAnUnchangedListingFailsTheVerification`
+An expected failure demanded that a listing show damage which changes no listing. `TestDamageWithAnUnchangedListingFailsTheVerification`
 keeps its fault, and requires that the holder cannot vouch for the segment until it has an intact copy from a peer.

@@ -26,7 +26,7 @@ were reproduced by their tests before the fix; the tests of 8 to 11 were written
 
 | # | Bug | Effect | Fix | Test |
 |---|---|---|---|---|
-| 1 | A leader could serve timed broadcasts and drop all other forwards | The council ran at the broadcast budget, 10 requests/s a member, and nobody complained. In the test, 3 s of load at 200/s was not certified 10 s later. | A committed block with spare room proves omission; the member detours and counts the request as overdue | `TestLeaderThatOrdersOnlyTimedRequests` |
+| 1 | A leader could serve timed broadcasts and drop all other forwards | The council ran at the broadcast budget, 10 requests/s a member, and nobody complained. In the test, 3 s of load at 200/s was not certified 10 s later. | A committed block with spare room proves omission; the member detours and counts the request as overdue | `TestLeaderThatOrdersOnlyBatches` |
 | 2 | Signatures waiting for an fsync when a rollback was found were withheld only while the member was an observer | After a slow fsync and a fast rejoin they were released, and could convict an honest member | `BecomeObserver` discards them | `TestSignaturesMadeBeforeRollbackWasFoundAreNeverReleased` |
 | 3 | Peers kept a member's highest statement unverified, by member ID | A Byzantine member could leave one for epoch 2^64 − 1. The next holder of the ID then voted after a rollback, undetected. | Once an epoch, drop statements that the member's current key did not sign | `TestByzantineMemberCannotHideRollbackOfItsReplacement` |
 | 4 | The rollback check compared votes by rank only | A vote of the same rank for another block counted as known | Compare the statement | `TestStateDoesNotCoverAnotherVoteOfTheSameRank` |
@@ -34,9 +34,9 @@ were reproduced by their tests before the fix; the tests of 8 to 11 were written
 | 6 | A stalled leader resent up to 768 KiB to each peer every 100 ms | A congested link looks like loss, so this would feed congestion. 3.7 MB were sent in 1 s for 0.6 MB of blocks. | 256 KiB/s for each peer | `TestStalledLeaderLimitsRetransmission` |
 | 7 | A late watermark of an epoch that the member had left made it an observer | A needless rejoin | Ignore it | `TestLateWatermarkOfAPastEpochCausesNoRejoin` |
 | 8 | A Byzantine member could fill other members' vote slots with invalid votes for 64 heights ahead | Two single verifications for each real vote, instead of one batch | Verify at once a statement that is not the sender's own | `TestInvalidVoteOfAnotherMemberIsPenalizedOnArrival` |
-| 9 | A forwarded request aliased its frame | One 250-byte request could pin 4 MiB | Copy it | `TestForwardedInputDoesNotAliasFrame` |
-| 10 | A Byzantine member could resend the leader's vote with invalid entries before the real block arrived | The real block was dropped and had to be fetched | The leader's copy replaces an unchecked one | `TestInvalidEntriesDoNotDisplaceLeadersBlock` |
-| 11 | Forged timed forwards were verified on the consensus goroutine without penalty | CPU time | Charge them to the sender's budget. A penalty would hit an honest sender that knows a newer key. | `TestForgedTimedForwardsUseUpSendersBudget` |
+| 9 | A forwarded request aliased its frame | One 250-byte request could pin 4 MiB | Copy it | Gone: a member now keeps a whole message, of limited size |
+| 10 | A Byzantine member could resend the leader's vote with invalid entries before the real block arrived | The real block was dropped and had to be fetched | The leader's copy replaces an unchecked one | `TestForgedCutOrBatchDisplacesNoGenuineOne` |
+| 11 | Forged timed forwards were verified on the consensus goroutine without penalty | CPU time | Charge them to the sender's budget. A penalty would hit an honest sender that knows a newer key. | `TestLeaderTakesNoMoreInlineInputsOfAForger` |
 | 12 | A wiped member ran consensus under a retired membership | With leaked retired keys, one Byzantine member could feed it a forged old chain | Bulk catch-up first when `council.json` is ahead of the state | `TestWipedMemberDoesNotRunARetiredMembership` |
 
 The first fix for bug 1 sent omitted requests only through peers. Byzantine peers would then drop a third of them, which would

@@ -18,8 +18,8 @@ and a [stale mirror](bugs/audit/new-mirror-hides-staleness.md) passed as current
 
 The manifest is now version 2, so that an earlier program names the version instead of reporting damage. Version 1 still opens, and the next update rewrites it.
 
-**Changed tests.** `TestLogTimeIncludesAHaltBeforeARestart` required the length of the halt. `TestLogTimeIsUnknownAfterARestartInAHalt` and `TestHaltBeforeARestartOfAllMembersHasAnUnknownAge` replace it.
-`TestMirrorThatIsAheadAgesWithItsFiles` became `TestMirrorThatIsAheadAgesFromItsLastNewBlock` and `TestMirrorOfVersion1HasAnUnknownAge`.
+**Changed tests.** An expected failure required the length of the halt. `TestLogTimeIsUnknownAfterARestartInAHalt` and `TestHaltBeforeARestartOfAllMembersHasAnUnknownAge` replace it.
+The test of a mirror's age by its files became `TestMirrorThatIsAheadAgesFromItsLastNewBlock` and `TestMirrorOfVersion1HasAnUnknownAge`.
 
 ## A client's clock
 

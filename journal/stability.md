@@ -147,7 +147,7 @@ Its slow recovery in `overload` was not traced.
 
 ## Open violations
 
-The first and the fourth row are [fixed](bugs/consensus/forwards-delay-votes-at-leader.md). The simulator's `TestOpenViolations` has expected failures for the others of the first five.
+The first and the fourth row are [fixed](bugs/consensus/forwards-delay-votes-at-leader.md). The strategies of the others of the first five pass on the [present request path](request-path.md), in `TestKnownStrategiesMeetTheirBounds`.
 
 | Case | Cause |
 |---|---|

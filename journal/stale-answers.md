@@ -33,9 +33,11 @@ any "pending", since the commit that it has waited for may be that of an earlier
   Without a slot, a member now answers at once: finally if the log has passed the ID, and otherwise with `NOT_READY` (`TestUnknownKeysDelayNoOtherRefusalOrRetry`).
 - A dry run approved an ID that was older than its key, which `Submit` refuses (`TestDryRunRefusesAnIDThatIsOlderThanItsKey`).
 
-## What stays open
+## What these fixes left
 
-| Expected failure | Why |
+Only the second test is still an expected failure.
+
+| Test | Why it failed |
 |---|---|
 | `TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover` | Voters would have to refuse every older approval until f + 1 members had logged the end of their scans, which stops such redemptions for that long. It is [fixed since](approver-proofs.md), with statements of the scans' progress. |
 | `TestReleasedProgramReportsNoRefusalOfAFutureID` | A released program corrects its clock only after `EXPIRED`, so members cannot answer with another reason. |

@@ -71,7 +71,7 @@ Both client and members differ between the commits, so these runs do not give ea
   operators, 104 with 900, and 112 to 126 with the auditors too. The old code was no slower, at 111 to 124. TLS handshakes were 2.6% of the
   profile of a member at `west`, so there was nothing in the API server to fix. The rest of the gap to 151 ms is unexplained.
 - Hedges fill the same budget in the old and the new client: about 37,000 submissions in 4 s, of 8,000 requests, whenever a stall reaches a second.
-- Open: one run of the new code changed view without a fault, 1.2 s after a step from 300/s to 2,000/s and 2.2 s after the first request.
+- Not fixed on that request path: one run of the new code changed view without a fault, 1.2 s after a step from 300/s to 2,000/s and 2.2 s after the first request.
   Other tenants took 0.7 cores of the leader's machine, which accepted about 900 connections a second, five times the usual rate.
   The echo to it took up to 129 ms, and
   members complained that timed requests were overdue. The other 11 runs with 900 operators had no such view change. The kill then hit

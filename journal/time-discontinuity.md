@@ -28,6 +28,6 @@ A council whose log was never ahead pays one comparison for each redemption. `ge
 
 **Limits.** If the clocks are corrected during an outage that is longer than their error, no member ever sees a lead, and nothing shows the doubt. Review periods last longer by up to the lead.
 
-**Tests.** `TestOutageThatHidesAClockCorrectionIsCounted` required the outage's length, which nobody can know. `TestOutageThatHidesAClockCorrectionOpensADiscontinuity` has the same two outages,
+**Tests.** An expected failure required the outage's length, which nobody can know. `TestOutageThatHidesAClockCorrectionOpensADiscontinuity` has the same two outages,
 and `TestOutageThatHidesAClockCorrectionEndsApprovals` requires the denial from real members. See also `TestCorrectionOfTheClocksInTurnKeepsApprovals`, `time_discontinuity.txt`,
 `internal/consensus/clock/lead_test.go` and `internal/state/time_discontinuity_test.go`.

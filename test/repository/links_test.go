@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 var (
@@ -56,27 +58,32 @@ func isTargetPresent(files fs.FS, target string) bool {
 	return err == nil && slices.Contains(listAnchors(contents), anchor)
 }
 
-// findBrokenLinks returns "FILE: TARGET" for each link to a missing file or heading.
-func findBrokenLinks(t *testing.T, files fs.FS) (broken []string) {
+// listFiles returns the names that end in one of suffixes, outside hidden directories and node_modules.
+func listFiles(t *testing.T, files fs.FS, suffixes ...string) (names []string) {
 	t.Helper()
-	if err := fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
 		case entry.IsDir() && (entry.Name() == "node_modules" || name != "." && strings.HasPrefix(entry.Name(), ".")):
 			return fs.SkipDir
-		case path.Ext(name) != ".md" && path.Ext(name) != ".go":
-			return nil
+		case slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }):
+			names = append(names, name)
 		}
-		contents, err := fs.ReadFile(files, name)
-		for _, target := range listTargets(name, contents) {
+		return nil
+	}))
+	return names
+}
+
+// findBrokenLinks returns "FILE: TARGET" for each link to a missing file or heading.
+func findBrokenLinks(t *testing.T, files fs.FS) (broken []string) {
+	t.Helper()
+	for _, name := range listFiles(t, files, ".md", ".go") {
+		for _, target := range listTargets(name, require.Value(fs.ReadFile(files, name))) {
 			if !isTargetPresent(files, target) {
 				broken = append(broken, name+": "+target)
 			}
 		}
-		return err
-	}); err != nil {
-		t.Fatal(err)
 	}
 	return broken
 }

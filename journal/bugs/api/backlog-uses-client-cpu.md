@@ -7,4 +7,4 @@ The independent check found it, and a model that recorded histories traced it: a
 **Fix.** In a backlog of over 500 calls, one that waits for the budget or for the end of a stall is parked (`client/backlog.go`). Either event wakes it. Together the parked calls poll 1,000 times a second.
 In one run of the same partition on idle cores, the backlog took 18 s instead of over 40, and no call timed out. On fewer cores, [another limit](../consensus/backlog-drains-at-500-a-second.md) still caused timeouts.
 
-**Test.** `TestLargeBacklogSleepsUntilItCanAdvance`.
+**Test.** `TestShedBacklogCostsFewTicksAndRetries`.

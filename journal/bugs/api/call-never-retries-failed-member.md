@@ -12,4 +12,4 @@ Without that copy, 56 runs had 1.26 or 1.27.
 Reading the code showed a possible panic too. An attempt could be sent again while its answer waited for the call, and so get two. If the first removed the call's last attempt,
 the second reached `call.attempts[0]`. An answered attempt is no longer sent again.
 
-**Tests.** `TestCallReturnsToMemberThatOnceFailedIt`, `TestBacklogWithFailedAttemptsLeavesFrozenMembers` and `TestAnsweredAttemptIsNotSentAgain`.
+**Tests.** `TestCallReturnsToMemberThatOnceFailedIt`, `TestBacklogWithFailedAttemptsLeavesFrozenMembers` and `TestCallWithAnUnverifiedAnswerIsNotSentAgain`.

@@ -7,4 +7,4 @@ No newer call succeeded meanwhile, so the waiting ones got no free copy.
 
 **Fix.** A lagging member makes its site suspect too.
 
-**Tests.** That test, unchanged, had a longest wait of 815 ms in 250 runs. Also `TestClientLeavesSiteOfLaggingMember`.
+**Tests.** That test, unchanged, had a longest wait of 815 ms in 250 runs. The unit test [went with the rule](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

@@ -10,5 +10,4 @@ The newest call then went first, so the oldest timed out. A call within 1 s of i
 **Fix.** The limit is deleted, with `MarkOverloaded`, its estimate of the successes, and the separate pace of its backlog. A client holds back only what exceeds 2,048 outstanding calls.
 The [review of the request path](../consensus/overload-admits-seconds-of-work.md) had proposed that. [slow-origins.md](../../slow-origins.md#the-clients-own-limit) has the cost.
 
-**Test.** `TestClientThatGetsLateAnswersFromAllMembersSendsEveryCall`. The three tests of the deleted rule are deleted with it:
-`TestWindowFollowsTheSuccessesInAnOverload`, `TestBacklogOfAnOverloadGetsAsManySlotsAsNewCalls` and `TestWindowKeepsTheRateOfASlowCouncil`.
+**Test.** `TestClientThatGetsLateAnswersFromAllMembersSendsEveryCall`. The three tests of the deleted rule are deleted with it.

@@ -6,4 +6,4 @@ A model that checked the promises found it, by delaying an answer while another 
 
 **Fix.** A proposer that is no longer a member leaves the leader's site unknown.
 
-**Test.** `TestHeaderOfRemovedLeaderClearsLeaderSite`.
+**Test.** The client no longer follows the leader's site, and the test [went with that code](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

@@ -25,4 +25,4 @@ In the case, whose gateway has a fifth of a core, calls with a timeout of 20 s t
 
 **Unexplained.** In the case, 32 of the 45 repetitions of a decided request still ended only with the backlog, while the gateway had CPU time to spare.
 
-**Test.** `TestLongSweepDelaysNextSweep`.
+**Test.** The client has no sweeps any more, and their test [went with them](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone). `TestShedBacklogCostsFewTicksAndRetries` bounds the work of a backlog.

@@ -5,7 +5,7 @@
 - **Cause.** The [age of the files](following-mirror-hides-staleness.md), which is a lower bound, counted as the age of the source.
 - **Fix.** If the last block of `--source` is ahead of the clock and its files are new, its age is unknown. The result has `"stale": true`, as for any unknown age, and the command warns that the source may be stale.
 - **Rejected.** Giving the mirror the file time of its source, which `cp -r` loses.
-- **Test.** `TestMirrorThatIsAheadAgesWithItsFiles`. It used to expect that new files are current, which is this bug. It now expects each of the two warnings. A second model read that change, and found it as strict.
+- **Test.** `TestMirrorOfVersion1HasAnUnknownAge`. Its first form used to expect that new files are current, which is this bug. It now expects each of the two warnings. A second model read that change, and found it as strict.
 - **Cost.** A current mirror of such a log gets the warning too, since its files are the same as those of a stale copy. The limit of `monitor --max-age` still uses the lower bound.
 - **Remainder.** Once the clock has reached the last block, nothing in the files shows that the log was ahead, and the clock dates them.
 - **Status.** The remainder is [fixed](../../source-age.md).

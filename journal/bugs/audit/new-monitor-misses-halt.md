@@ -15,7 +15,7 @@ Requiring a new block in every first pass was rejected, since a halt of 10 s wou
 
 **Cost.** A lying member can make an audit wait for one block each minute.
 
-**Remainder, [since fixed](../../source-age.md).** If the state file is new and every answering member has restarted within `--max-age`, nobody has measured the halt (`TestLogTimeIncludesAHaltBeforeARestart`).
+**Remainder, [since fixed](../../source-age.md).** If the state file is new and every answering member has restarted within `--max-age`, nobody has measured the halt (`TestHaltBeforeARestartOfAllMembersHasAnUnknownAge`).
 No stored value measures the time for which a member was stopped: an hour's outage of a log that was an hour ahead [reads like](../time/approval-outlives-outage.md) an immediate restart that corrects a slow clock.
 Storing the halt's length while the member runs would cover only the time before it stopped, and has not been tried.
 

@@ -9,6 +9,6 @@
 **Fix.** A change that is computed from a read carries that read as its `Previous`, and the command fails if the second read differs. `set-period` and `put-principal --keep-grants` do the same.
 A retry computes the rota and the leavers from the state in which the proposal was logged, and drops old grants by the time of its ID.
 
-**Not covered.** A change of a key's period has no `Previous` in the log's format, so the bound that a command copies can undo a change that was accepted between its read and its proposal. The diff shows both bounds. `TestKeyPeriodFromAnEarlierReadIsStale` is its expected failure.
+**Remainder, [since fixed](key-period-loses-concurrent-update.md).** A change of a key's period has no `Previous` in the log's format, so the bound that a command copies can undo a change that was accepted between its read and its proposal. The diff shows both bounds.
 
 **Test.** `TestChangeBetweenTwoReadsOfACommandIsNotUndone` and the script `import_rota`.

@@ -1,7 +1,7 @@
 # Byzantine members and colluding principals can replace a correct leader
 
-**Partly fixed.** The simulator's [search](../../stability.md#the-search-of-the-final-code) found it 46 times. It breaks P8. [One cause](fetch-waits-for-inflated-timeout.md) is fixed.
-The three scenarios below pass since [the leader defers floods](floods-fill-pipeline-before-timed-requests.md). Their attacks still use up most of its deadline.
+**Fixed, at last by the [present request path](../../request-path.md).** The simulator's [search](../../stability.md#the-search-of-the-final-code) found it 46 times. It breaks P8. [One cause](fetch-waits-for-inflated-timeout.md) is fixed.
+The three scenarios below pass since [the leader defers floods](floods-fill-pipeline-before-timed-requests.md). Their attacks then still used up most of its deadline. The handover for a fence [remains](../../../README.md#known-issues).
 
 | Scenario | Cause |
 |---|---|

@@ -1,6 +1,6 @@
 # After a split, a backlog replaced leader after leader
 
-**Partly fixed. Found by** a model that recorded histories (`record/backlog_times_leader_on_thousands`).
+**Fixed in part here, and wholly by the [present request path](../../request-path.md). Found by** a model that recorded histories (`record/backlog_times_leader_on_thousands`).
 
 **Symptom.** After a split of 10 s with 7,500 waiting requests, 31 members on 8 cores decided almost nothing for 40 to 65 s, under 39 to 52 leaders. They timed each on up to 4,096 requests.
 
@@ -33,10 +33,10 @@ A trace of real members showed two more causes: [the order of verification](time
 | Before those fixes, two runs | 12 and 12 | 8.3 and 11.0 s |
 | After, three runs | 5, 7 and 7 | 9.7, 10.8 and 10.1 s |
 
-**Still open.** The case allows 5 views, and `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` is an expected failure, now with 31 members instead of 13. Such machines order about 700 requests a second,
+**What these fixes left.** The case allows 5 views, and `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` still failed, with 31 members instead of 13. Such machines order about 700 requests a second,
 and the rebroadcast window alone holds 375, each of which reaches the leader thirty times. The window does not follow the leader's rate, since a Byzantine leader could then close it. It now [follows the deadline](rebroadcasts-sustain-an-overload.md).
 
 In the first run after the first three fixes, 474 of 513 complaints were of a late request,
 as [under other loads](load-replaces-leader-short-of-cpu.md), and the view changes ended after 18 s. The rest of its wait was not traced. Letting committed timed requests move the inherited timers is untried, and would weaken the bound for ten leaders.
 
-**Tests.** `TestWaitWithoutAQuorumOpensNoRebroadcastWindow`, `TestPeersWithOldSamplesShareTheRebroadcastWindow` and `TestLeaderSilenceDoublesWithTheBackoff`.
+**Tests.** `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` and `TestLeaderSilenceDoublesWithTheBackoff`. Those of the rebroadcast window [went with it](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

@@ -1,11 +1,12 @@
 # Byzantine leaders can delay a request beyond the bounds
 
-**Open.** The simulator's [search](../../stability.md#the-search-of-the-final-code) found it 43 times. In 17, a principal is above its share, which the bounds of P7 exclude.
+**Fixed by the [present request path](../../request-path.md),** in which no leader owes a principal a share. Both tests below pass. The [known issues](../../../README.md#known-issues) have that path's own misses.
+On the earlier path, the simulator's [search](../../stability.md#the-search-of-the-final-code) found it 43 times. In 17, a principal is above its share, which the bounds of P7 then excluded.
 Two causes are fixed: [timeouts that an outage doubled](outage-doubles-timeouts.md), and [a return after a seal](replaced-leader-returns-through-lower-view.md).
 
-| Expected failure | Wait; bound | Cause |
+| Test | Wait; bound | Cause |
 |---|---|---|
-| `TestOpenViolations/principal-above-its-share` | 1.8 s; 1.2 s | A leader owes a principal only its share, so the rest queues. |
+| `TestKnownStrategiesMeetTheirBounds/principal-above-its-share` | 1.8 s; 1.2 s | A leader owes a principal only its share, so the rest queues. |
 | `TestPrincipalAboveItsShareEarnsTheLeaderNoCredit` | p99 641 ms; 450 ms | The same, at 500 requests a second under a leader that stays |
 
 They restore workloads that [had been reduced](../../replaced-tests.md).

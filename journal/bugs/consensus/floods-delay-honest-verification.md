@@ -27,4 +27,4 @@ In the simulator, the [three attacks](floods-fill-pipeline-before-timed-requests
 1.4 and 1.6 s on `d65d89b`, 2.6 and 3.2 s with the regression, and 2.0 to 2.6 s in three runs of the fix. Of 90,000 requests, 1,400 to 5,200, 5,600 to 33,600 and 5,200 to 13,700 failed.
 Verifying urgent forwards first is untried.
 
-**Test.** `TestSurplusDoesNotDelayPrincipalWithoutQueuedInputs`.
+**Test.** `TestFloodsNeitherDelayOtherPrincipalsNorFillABlock`. The leader no longer verifies forwards, and the test of that [went with it](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

@@ -24,5 +24,4 @@ When a flood's own timers deferred floods too, a new leader with a backlog of fe
 
 **Cost.** In a busy council, a principal that is ahead of its share can wait one commit longer.
 
-**Tests.** The three strategies in `TestKnownStrategiesMeetTheirBounds`, `TestUntimedFloodWaitsForTheCommitOfAnOverdueInput`, `TestUntimedInputsLeaveRoomInFlightForTimedOnes` and `TestTimedFloodStaysWithinTheCostInFlight`.
-`TestLeaderOfFewPrincipalsHasHalfTheCostInFlight` required the second cause. It now requires the room, and then its earlier limits once timed inputs have arrived.
+**Tests.** The three strategies in `TestKnownStrategiesMeetTheirBounds`. Those of the cost in flight [went with that rule](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

@@ -23,4 +23,4 @@ Without the burst that was 12 and 7, and with it 9 and 2. The first has few and 
 **Cost.** Under a leader that is already slow, a request beyond the burst can wait up to two ticks of 10 ms longer at its member. Nothing is timed at normal latency.
 An [earlier version](../../stability.md#removing-one-rule-at-a-time) of such batches changed nothing on five machines, and was deleted.
 
-**Tests.** `TestForwardsAreRateLimitedOnlyWhileTheLeaderIsTimed`, `TestBurstOfForwardsToATimedLeaderIsNotDelayed`, and both strategies in `TestKnownStrategiesMeetTheirBounds`.
+**Tests.** Both strategies in `TestKnownStrategiesMeetTheirBounds`. Those of the rate of forwards [went with that rule](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

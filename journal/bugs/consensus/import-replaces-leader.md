@@ -29,7 +29,5 @@ So a faulty leader cannot censor behind repeated checks. With a colluding admini
 
 **What remains.** A block whose check takes over 3 s is too old for votes. Requests wait for the check under any leader. Only applying a change set over several blocks would end both.
 
-**Tests.** `TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine`, `TestLargeChangeSetIsNotTimedBeforeThisMemberHasCheckedIt`, `TestEachCauseOfComplaintHasItsTimeout`.
-`TestLargeChangeSetWaitsForItsCheck` expects the same deadline as before, but now lets the check end before its simulated clock runs.
-`TestSlowChangeSetCheckReplacesNoLeader` runs whole members, and failed with checks of 0.6 and 1.5 s. `TestRequestBehindASlowChangeSetCheckIsNotLate` now starts the check of a block, as a member does,
-and allows a wait of T. As an expected failure it marked the block as executed before its check, which cannot happen, and allowed 2T. `TestRepeatedChangeSetChecksCannotPauseATimer` covers the limit.
+**Tests.** `TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine` and `TestEachCauseOfComplaintHasItsTimeout`. `TestSlowChangeSetCheckReplacesNoLeader` runs whole members, and failed with checks of 0.6 and 1.5 s.
+`TestCensoringLeaderIsReplacedAfterAChangeSetCheck` covers the limit. The tests of the timers of single requests [went with those timers](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

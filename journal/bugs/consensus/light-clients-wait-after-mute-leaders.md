@@ -22,7 +22,7 @@ All clients shared one process with three threads, so the first row may overstat
 
 So members order the backlog in time. No fix was tried: the copies are those of [the start of an overload](light-clients-amplify-start-of-overload.md), which the bound on reaching an honest member needs.
 
-**Ten lying members** were not traced on real processes. `TestWithheldCallsMeetBoundAfterShortStall` is an expected failure for the likely cause: the waits of a short stall count as congestion, which stops the copies of withheld calls.
+**Ten lying members** were not traced on real processes. `TestWithheldCallsMeetBoundAfterShortStall` was an expected failure for the likely cause: the waits of a short stall count as congestion, which stops the copies of withheld calls.
 Its longest wait was 1.9 to 2.2 s in 30 runs.
 It has since been [fixed](stall-hides-spare-capacity.md).
 

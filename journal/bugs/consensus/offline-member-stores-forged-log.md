@@ -21,5 +21,5 @@ A member that was away until fewer than f + 1 of its peers remain at their addre
 
 **Tests.** `TestMemberThatMissedRotationAcceptsNothingFromOnePeer`. `TestMemberFollowsSeveralMissedRotationsOfAllKeys` and the unchanged `TestCouncilRecoversWhenAStoredMembershipChangeIsInNoLog` show that recovery needs no operator.
 
-**Changed tests.** `TestDiscoveryFollowsTransitionsDespiteFaultyMembers` required a transition on one member's word; `TestPollDecision` and `TestUnauthenticatedAnswerSupportsOnlyValidTransition` replace it.
+**Changed tests.** A test of the discovery required a transition on one member's word; `TestPollDecision` and `TestUnauthenticatedAnswerSupportsOnlyValidTransition` replace it.
 The crash tests waived their check of the write order after any catch-up stream, which every start now opens. They waive it only after a member took a change from its peers.

@@ -10,4 +10,4 @@ really are slow. After 2 s without a sample, a value above `state.UnitDuration` 
 
 **Cost.** A machine that needs over 400 µs for a unit takes a few more blocks to report that, and has to measure it again after an idle period.
 
-**Tests.** `TestPauseDuringAVerificationKeepsTheThroughput` in `internal/sim`, and `TestUnitDelayIsCappedAndExpires` in `internal/peers`.
+**Tests.** `TestPauseDuringAVerificationKeepsTheThroughput` in `internal/sim`.

@@ -32,4 +32,4 @@ With seven real members on three cores, a leader that censored a site beside a f
 
 **What remains.** A leader whose own machine stalls is [still replaced](load-replaces-leader-short-of-cpu.md), so the test can still fail if other processes take its two CPUs.
 
-**Tests.** `TestRebroadcastWindowShrinksOnSlowMachines`, `TestDeadlineAllowsForSlowMachinesDuringTheTimer` and `TestSlowLeaderStaysWhileAQuorumIsShortOfCPU`.
+**Tests.** `TestDeadlineAllowsForSlowMachinesDuringTheTimer` and `TestSlowLeaderStaysWhileAQuorumIsShortOfCPU`.

@@ -14,7 +14,7 @@ certificates a second during the overload, instead of 400 to 6,000, and were nor
 **Second fix.** A trace showed every window full until the backlog had timed out, which is a second of queue at the council. Waiting calls and retries now grow or shrink by the target latency over the measured one,
 and a success admits the oldest waiting call. On 32 idle cores the p99 in the fourth second after the overload was 119 and 103 ms, against 1,348 ms in one run before, whose host was noisier.
 
-**Still open.** With a timeout of 12 s, the p99 of one run stayed at 0.2 to 0.4 s, and then rose to 3.6 s. That was not traced.
+**What these fixes left.** With a timeout of 12 s, the p99 of one run stayed at 0.2 to 0.4 s, and then rose to 3.6 s. That was not traced.
 Those figures predate [the removal of a limit on retries](backlog-drains-at-500-a-second.md). With it removed, 7 members on 3 cores had a p99 of 143 and 170 ms in the fourth second after 16,000 requests a second.
 
 **Tests.** `TestRetriesYieldToNewCallsWithoutStarving`, `TestWindowBacklogYieldsWhileCouncilHasQueue`, `TestCallLeavesFullWindowWithoutClientMutex`, and `TestShedBacklogCausesNoSecondOverload`, which fails with parked calls unless retries yield.

@@ -17,4 +17,4 @@ The longest wait is now 0.90 to 1.03 s in 26 runs of simulated time.
 **Seen by reading.** `endProbe` makes the next probe due if `resumedAt` equals its own time. After a success those are two readings of the clock, which are equal only in simulated time.
 It was left, because the repair adds ten copies from each light client just after a stall.
 
-**Tests.** `TestWithheldCallsMeetBoundAfterShortStall`, formerly an expected failure, and `TestOnlyStallWithDrainedBacklogEndsCongestionEarly`.
+**Tests.** `TestWithheldCallsMeetBoundAfterShortStall`, formerly an expected failure.

@@ -23,4 +23,4 @@ With 31 members at 5.5 times the CPU time, the last left 3 of 7 seeds failing in
 
 **Cost.** A new leader needs five fast jobs to reach its full rate of verification. Capacity was not measured again.
 
-**Tests.** `TestTimedInputWaitsBehindOneJobOfASlowLeader`, `TestNewLeaderVerifiesOneJobOfForwardsBeforeItsFirstBlock`, `TestLeaderWithFullBlocksVerifiesOnlyTimedInputs` and `TestBacklogOfASplitReplacesNoLeaderOfThirteenMembers`.
+**Tests.** `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts`. The leader no longer verifies forwards, and the tests of that [went with it](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

@@ -18,16 +18,16 @@ without that, `TestOverloadCausesNoRetryStorm` failed. One run of the withholdin
 Shed calls get no such copies while other calls are timely. Otherwise a draining backlog went to the whole pool as soon as the members reported spare capacity again, and
 `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds` failed in 7 of 160 runs. Discarding the latencies of that period only reduced it, to 4 of 320.
 
-**Still open.** The copies stop if colluding principals keep the council busy, and for 1.5 s after a stall, whose waits count as congestion. In simulated time, ten withholding members
+**What this fix left.** The copies stop if colluding principals keep the council busy, and for 1.5 s after a stall, whose waits count as congestion. In simulated time, ten withholding members
 and a stall of 640 ms cost a gateway 2.8 s in 10 of 12 runs, which is too random for an expected failure. With 1,000 light clients on 32 idle cores, an intermediate version had waits of 1.9 s in `ten-members-lie`,
 and 8.0 s in `ten-leaders-mute`. The slowest calls of the latter were at the whole pool after 200 ms, so they waited at the members.
 
-One colluding principal that an honest member sheds withdraws that member's report: `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` is an expected failure, with waits of 1.3 to 2.3 s.
+One colluding principal that an honest member sheds withdraws that member's report: `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` failed, with waits of 1.3 to 2.3 s.
 Without the flood, a leader that adds 300 ms instead of 130 costs up to 1.4 s. The ten mute leaders have no expected failure, because simulated members do not show it:
 after a stall of 4.1 s beside ten withholding members, no call waited over 4.5 s. Light clients sent 2.4 to 3.7 submissions a request there, and gateways mostly 1.2 to 1.4, so the members' CPU time is the likely cause.
 One run each of 13 real members agrees. At 400 requests a second on 8 cores, a stall of 3.2 s cost light clients 3.9 s, and four lying members 0.8 s. At 1,000 a second on 6 cores of a busy host, they cost 9.8 and 3.1 s.
 
 A [later trace](light-clients-wait-after-mute-leaders.md) found the delay after the ordering, and gave the short stall an expected failure.
-[The stall](stall-hides-spare-capacity.md) and [the shed principal](one-principal-hides-spare-capacity.md) have since been fixed. The busy council is open.
+[The stall](stall-hides-spare-capacity.md) and [the shed principal](one-principal-hides-spare-capacity.md) have since been fixed. The [routing by load reports](../../load-reports.md) fixed the busy council.
 
-**Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
+**Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestWithheldCallsMeetBoundBesideSlowLeaderOfBusyCouncil`.

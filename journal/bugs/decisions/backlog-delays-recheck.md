@@ -34,4 +34,4 @@ the request after its inputs, so a denial in the same block still comes first. T
 **Tests.** `TestFleetsWithTooFewApproversDoNotDelayThePeriodicRecheck` and `TestReviewedFleetsDoNotDelayTheRecheckOfASingleAction`, which is the earlier expected failure.
 `TestReviewedFleetsDoNotDelayThePeriodicRecheck` and `TestFaultyMemberGainsNothingByRecheckStatements` cover the statement, and `TestMemberAsksForTheRecheckOfAFleetBehindABacklog` real members.
 
-**Changed tests.** In the two `TestNewRequestsDoNotProlong` tests, the fleets now need their second reviewer through a condition, and the periodic one waits for a fleet. They would otherwise pass without a pass's fixed end.
+**Changed tests.** In `TestNewRequestsDoNotProlongAPeriodicPass` and `TestNewRequestsDoNotProlongThePassAfterAChange`, the fleets now need their second reviewer through a condition, and the periodic one waits for a fleet. They would otherwise pass without a pass's fixed end.

@@ -8,6 +8,6 @@ A model that tested the decisions found it. With two letters swapped, `set-polic
 
 Making it a compile error of version 4 was rejected: a typing error in the policy in force would have withheld every other fix, and left the error in force as well. The runbook's `policy check` reports it instead. Before the switch, an earlier release's command can still install one.
 
-**Tests.** `TestMisspelledObligationIsRefusedOnlyInANewPolicy`, `TestMisspelledAnnotationIsNotInstalledAndBlocksNoSwitch`, `TestScripts/policy`.
+**Tests.** `TestUnknownAnnotationIsRefusedOnlyInANewPolicy`, `TestInvalidNewPolicyIsNotInstalledAndBlocksNoSwitch`, `TestScripts/policy`.
 
 **Since then.** From rules version 5 [every unknown annotation is refused](../../silent-restrictions.md#annotations). The first two tests are now `TestUnknownAnnotationIsRefusedOnlyInANewPolicy` and `TestInvalidNewPolicyIsNotInstalledAndBlocksNoSwitch`.

@@ -8,4 +8,4 @@ A model that tested durability and upgrades found it. With 2,000 conditional per
 
 The tester's script created its council with that policy, which `init` now refuses. It accepts that refusal if `policy check` fails too.
 
-**Tests.** `TestPolicyCostProblemPredictsTheRefusalOfRequests`.
+**Tests.** `TestPolicyCostProblemPredictsTheDenialOfRequests`.

@@ -6,4 +6,4 @@
 
 **Fix.** The message says that the member may have those entries, and to upgrade it. The refusal stays, since such a member can really have the last copy, and the changelog has the step.
 
-**Test.** `TestRefusalAllowsForAMemberOfAnEarlierRelease`.
+**Test.** It was deleted with that check, which the [holders](../../segment-holders.md) replace.

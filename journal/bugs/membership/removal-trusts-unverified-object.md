@@ -21,7 +21,7 @@ The status has two more fields. A faulty member can claim a local copy, so that 
 
 **Left open then, and since [fixed](../../retiring-members.md), which also deleted the guard.** Damage or a refusal that leaves the listing unchanged still waits for a read, the probe's turn or the scrub.
 The last intact copy can then leave if its member is stopped or convicted, or if a staying member falsely reports a local copy, as one of an earlier release does.
-`TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub` was an expected failure.
+`TestDamageWithAnUnchangedListingFailsTheVerification` has replaced its expected failure.
 
-**Tests.** `TestFirstCheckFindsAnObjectThatChangedDuringARestart`, `TestCheckDownloadsOnlyUnverifiedVersions`, `TestChangedObjectIsUnavailableWhileItIsRefused` and `TestRemovalKeepsTheLastCopyOutsideTheArchive`.
+**Tests.** `TestFirstCheckFindsAnObjectThatChangedDuringARestart`, `TestCheckDownloadsOnlyUnverifiedVersions`, `TestChangedObjectIsUnavailableWhileItIsRefused` and `TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored`.
 The cases are `storage/overwritten_object_counts_as_whole` and `storage/replacement_removes_last_local_copy`.

@@ -13,4 +13,4 @@ Members report the age of their last block in council time, and `doctor` takes t
 
 **Remainder.** Once the clock had reached the last block of a halted log, a new process took that block for recent, until [a later fix](../audit/new-monitor-misses-halt.md).
 
-**Tests.** `TestHaltedLogThatIsAheadIsStale`, `TestBlocksAgeByTheMeasuredLead`, `TestMirrorThatIsAheadAgesWithItsFiles` and a row of `TestCheckStatuses`.
+**Tests.** `TestHaltedLogThatIsAheadIsStale`, `TestBlocksAgeByTheMeasuredLead`, `TestMirrorThatIsAheadAgesFromItsLastNewBlock` and a row of `TestCheckStatuses`.
