@@ -28,8 +28,8 @@ const (
 // shareMeter is that queue. Its rates are in units a second.
 type shareMeter struct {
 	updatedAt time.Duration
-	// debts has each principal's committed units that the queue has yet to serve.
-	debts map[string]int
+	// debts has each principal's committed units that the queue has yet to serve. periodCharges has those since updatedAt.
+	debts, periodCharges map[string]int
 	// light leaves out the heavyCount busiest principals.
 	total, light rateMeter
 	// capacity is a moving average of the total rate while commits are slow. targetRate is the one that the shares aim at.
@@ -96,6 +96,7 @@ func (p *Pool) GetLightRate() float64 { return p.shares.light.rate }
 func (p *Pool) chargeShare(committed *state.Ordered, isLocal bool) {
 	charge := max(committed.Cost, wire.GetUnitCount(committed.Size))
 	p.shares.debts[committed.Principal] += charge
+	p.shares.periodCharges[committed.Principal] += charge
 	p.shares.total.periodTotal += charge
 	p.shares.commits[len(p.shares.commits)-1].charge += charge
 	if author := p.principals[committed.Principal]; author != nil {
@@ -143,23 +144,28 @@ func (m *shareMeter) finishPeriod(now time.Duration) {
 		m.targetRate = 0
 	}
 	m.total.finishPeriod(elapsed)
+	_, m.light.periodTotal = splitHeaviest(m.periodCharges) // debts would count an eleventh busy principal's units in every period
+	m.light.finishPeriod(elapsed)
+	clear(m.periodCharges)
 	m.commits = slices.DeleteFunc(m.commits, func(commit commitRecord) bool { return commit.committedAt < now-throttleDuration })
 	m.updatedAt, m.stall = now, max(m.stall-elapsed/2, min(elapsed-sharePeriod, maxStall))
 }
 
-// computeShare returns the most that the queue serves of one principal's debt in elapsed. The heavy ones get max-min fair parts of their budget.
-func (m *shareMeter) computeShare(elapsed time.Duration) int {
-	var highest [heavyCount]int // in ascending order
-	otherTotal := 0
-	for _, debt := range m.debts {
-		otherTotal += min(debt, highest[0])
-		if debt > highest[0] {
-			highest[0] = debt
+// splitHeaviest returns the heavyCount highest amounts in ascending order, and the sum of the others.
+func splitHeaviest(amounts map[string]int) (highest [heavyCount]int, otherTotal int) {
+	for _, amount := range amounts {
+		otherTotal += min(amount, highest[0])
+		if amount > highest[0] {
+			highest[0] = amount
 			slices.Sort(highest[:])
 		}
 	}
-	m.light.periodTotal = otherTotal
-	m.light.finishPeriod(elapsed)
+	return highest, otherTotal
+}
+
+// computeShare returns the most that the queue serves of one principal's debt in elapsed. The heavy ones get max-min fair parts of their budget.
+func (m *shareMeter) computeShare(elapsed time.Duration) int {
+	highest, otherTotal := splitHeaviest(m.debts)
 	budget, share := max(int(m.targetRate*elapsed.Seconds())-otherTotal, otherTotal), int(state.MinPrincipalRate*elapsed.Seconds())
 	for i, debt := range highest {
 		share = max(share, budget/(heavyCount-i))

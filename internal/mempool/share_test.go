@@ -197,3 +197,24 @@ func TestSlowCommitsDoNotRefuseAPrincipalWithinItsShare(t *testing.T) {
 	}
 	require.Equal(t, "the refusals", len(h.refusals), 0)
 }
+
+// An honest principal above its share is the eleventh with a debt.
+func TestLightRateCountsEachUnitOnce(t *testing.T) {
+	const busyCount, lightCount = 50, 400
+	h := newHarness(t)
+	var ordered []state.Ordered
+	for index := range heavyCount + 1 {
+		ordered = append(ordered, state.Ordered{Principal: fmt.Sprint("busy-", index), Cost: busyCount})
+	}
+	for index := range lightCount {
+		ordered = append(ordered, state.Ordered{Principal: fmt.Sprint("light-", index), Cost: 1})
+	}
+	for range 30 {
+		h.now += sharePeriod
+		h.height++
+		h.MarkCommitted(ordered, h.height)
+	}
+	if rate, expected := h.GetLightRate(), (busyCount+lightCount)/sharePeriod.Seconds(); rate < expected*0.99 || rate > expected*1.01 {
+		t.Errorf("the light rate is %.0f, expected %.0f", rate, expected)
+	}
+}

@@ -184,6 +184,7 @@ func (o *Orderer) buildBlock(head consensus.Head, held *heldCut) bool {
 	o.core.AddBlock(head, held.message.Time, held.arrival, built.Layer, built.Entries)
 	o.core.AddExecutedCost(built.UnloggedCost)
 	o.config.Pool.MarkBuilt(built.Layer.Ordered(), held.message.Height)
+	o.config.Pool.AddBlock(built.Layer, held.message.Height)
 	if built.HasBacklog {
 		o.busyUntil = o.now + busyDuration
 	}
