@@ -94,8 +94,9 @@ func TestWithheldCallsMeetBoundAtADelayOf350ms(t *testing.T) {
 	require.NoError(t, checkWaitsBesideFlood(t, apitest.Fault{}, 350*time.Millisecond))
 }
 
-// The council's delay is within the bound, but a withheld call waits for it more than once.
+// A withheld call must not wait for the council's delay twice.
 func TestWithheldCallsMeetBoundAtAnyDelayOfTheCouncil(t *testing.T) {
-	err := checkWaitsBesideFlood(t, apitest.Fault{}, 600*time.Millisecond)
-	require.ExpectFailure(t, "the longest wait is", err)
+	for _, delay := range []time.Duration{600 * time.Millisecond, 850 * time.Millisecond} {
+		require.NoError(t, checkWaitsBesideFlood(t, apitest.Fault{}, delay))
+	}
 }

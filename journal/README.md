@@ -109,6 +109,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [shares](shares.md): Floods on the new request path, relayed cuts, and the reminders that overloaded a correct leader
 - [attacks-on-the-request-path](attacks-on-the-request-path.md): What the search found in batches, manifests and cuts, and both designs in the simulator
 - [load-reports](load-reports.md): Routing by the delay that members report, and why light clients collapsed in an overload
+- [copy-timeout](copy-timeout.md): A timeout by which a late call has reached the whole pool, whatever faulty members report or refuse
 - [withheld-calls](withheld-calls.md): Why withheld and refused calls waited for seconds, and why their copies overloaded the council
 - [client-routing](client-routing.md): Choosing a member, and hedging
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council

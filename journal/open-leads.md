@@ -21,7 +21,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 ## Could cause delays
 
 - A search of 7 minutes found four strategies that exceed a bound by 2 to 41%, all with light clients whose calls a member withholds. They fail without the fixes of the manifests too.
-- Retries after a refusal for overload may alternate between only the two best members, so two Byzantine ones could starve a call.
 - A principal's urgent requests may starve its own large fleet. A Byzantine origin may stretch the timer for a lost batch to the commit timeout. False votes may be charged to an honest relay's limiter of evidence.
 - A correct leader was replaced once as a period of slow fsyncs ended, and not in four repetitions.
 - A Byzantine origin ignores the shares, so only the builder's 176 to 288 units a block limit its floods.

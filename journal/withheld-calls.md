@@ -1,6 +1,6 @@
 # Withheld calls, and the copies that they cause
 
-Status: in the product. [docs/failover.md](../docs/failover.md) has the rules. A withheld call still waits for the council's delay two or three times.
+Status: in the product. [docs/failover.md](../docs/failover.md) has the rules. A later [timeout](copy-timeout.md) bounds the rounds, and replaces the rules for refused calls.
 
 ## Problem
 

@@ -81,7 +81,7 @@ func (r *Router) recordFailure(a *Attempt, isShed bool, now time.Time) {
 	if isShed {
 		// The members' windows pace the call from here on, so a backlog of such calls blocks no others.
 		a.call.shedAt = now
-		e.recordRefusal(a.call.principal, now)
+		e.recordRefusal(a, now)
 		if !e.isOverloaded() {
 			r.suspect(e, now)
 		}

@@ -31,6 +31,8 @@ type Call struct {
 	overdueAt time.Time
 	// shedAt is the time of the call's last refusal for overload, or zero.
 	shedAt time.Time
+	// firstRetriedAt and lastRetriedAt are zero until the call has been sent as a retry.
+	firstRetriedAt, lastRetriedAt time.Time
 	// replayAt is the time from which the call is retried after an outage, or zero.
 	replayAt time.Time
 

@@ -17,27 +17,25 @@ const (
 	firstRoundSize = 2
 	// waitBound is that of docs/protocol.md under one Byzantine leader.
 	waitBound = 1200 * time.Millisecond
-	// backlogAge is the bound under ten Byzantine leaders. An older call is a retry, and so yields to new ones.
-	backlogAge = 5 * time.Second
+	// maxCopyTimeout is the age by which a call has gone to the whole pool. It leaves the council half of waitBound.
+	maxCopyTimeout = waitBound / 2
 	// unreportedCopyInterval separates the first copies that go without a report, which saves a client with few calls the wait for one.
 	unreportedCopyInterval = 6 * time.Second
-	// urgentCopyAge is the age at which an urgent request goes to the pool in an overload.
+	// urgentCopyAge replaces maxCopyTimeout for an urgent request, also in an overload.
 	urgentCopyAge = 500 * time.Millisecond
 	// A report that has expired postpones the next query by at most maxTrustedDelay, since the council may have recovered.
 	maxTrustedDelay = 400 * time.Millisecond
-	// refusalPause is the time after a refusal for overload in which a member gets no retry of that principal.
-	refusalPause = 2 * timelyLatency
 )
 
 // candidate is a member as a target for the late submissions of one principal.
 type candidate struct {
 	endpoint *Endpoint
-	// refusedAt is the time of its last refusal of the principal for overload, or zero.
-	refusedAt time.Time
+	// backoff is nil unless the member has refused that principal.
+	backoff *backoff
 }
 
-// copier sends the late submissions of one principal to the members whose reports show them to be overdue.
-// A faulty member's report brings copies only to itself, and withholds none from the honest member of the pool.
+// copier sends the late submissions of one principal to the pool. What other members report, refuse or hold can only
+// bring a member's copy forward from its timeout. So f faulty members cannot keep a call from the honest member of the pool.
 type copier struct {
 	router *Router
 	now    time.Time
@@ -55,7 +53,7 @@ func (r *Router) newCopier(principal string, now time.Time) copier {
 	needsStandbys := !r.isPoolUsable()
 	for _, e := range r.ranking {
 		if e.isUsable() && (needsStandbys || !e.isStandby) {
-			c.candidates = append(c.candidates, candidate{e, e.refusedAt[principal]})
+			c.candidates = append(c.candidates, candidate{e, e.findBackoff(principal, now)})
 		}
 	}
 	r.candidateBuffer = c.candidates
@@ -85,16 +83,16 @@ func (c *copier) visitCall(call *Call) {
 	}
 	firstCopyCount, firstRoundCount := 0, 0
 	for _, next := range c.candidates {
-		e := next.endpoint
+		e, earlier := next.endpoint, call.findAttempt(next.endpoint)
+		isRetry := e.isInBacklog(call, c.now)
+		if !isRetry && next.backoff != nil && !c.hasReached(next.backoff.endsAt) {
+			continue
+		}
 		notBefore := call.startedAt.Add(wholePoolAge)
 		if firstCopyCount < firstCopyCandidateCount && !call.hasTriedSite(e.member.Site) && !call.hasPromisingCopy(c.now) {
-			// A member that refused in a past overload gets no first copy, so the next candidate is queried instead.
-			if call.wasShed() || !next.needsRetryWindow(call, c.now) || !c.router.timelyAt.After(next.refusedAt) {
-				firstCopyCount++
-			}
+			firstCopyCount++
 			notBefore = call.startedAt.Add(max(c.router.getLateAge(), minCopyAge))
 		}
-		earlier := call.findAttempt(e)
 		isInFirstRound := firstRoundCount < firstRoundSize
 		if earlier == nil || earlier != call.attempts[0] && !earlier.isFinished {
 			firstRoundCount++
@@ -105,8 +103,8 @@ func (c *copier) visitCall(call *Call) {
 				continue
 			}
 		}
-		if next.needsRetryWindow(call, c.now) {
-			c.sendRetry(call, next, notBefore)
+		if isRetry {
+			c.sendRetry(call, e, notBefore)
 		} else {
 			c.sendCopy(call, e, notBefore, isInFirstRound)
 		}
@@ -116,16 +114,6 @@ func (c *copier) visitCall(call *Call) {
 // hasPromisingCopy reports that a copy of the call is running at a member that is not suspect.
 func (c *Call) hasPromisingCopy(now time.Time) bool {
 	return len(c.attempts) > 1 && slices.ContainsFunc(c.attempts[1:], func(a *Attempt) bool { return !a.isFinished && !a.endpoint.isSuspect(now) })
-}
-
-// needsRetryWindow reports that the member may have no capacity for call, which is then no withheld call but part of a backlog.
-func (next candidate) needsRetryWindow(call *Call, now time.Time) bool {
-	e := next.endpoint
-	if call.isBacklog(now) || e.outage.hasDelayed(call) || now.Sub(next.refusedAt) < scoreMemory || call.wasShed() && now.Sub(call.startedAt) >= maxBackoff {
-		return true
-	}
-	// A client's first submission is no backlog, so a member whose overload has ended may get it at once.
-	return call.wasShed() && !call.isUrgent && (e.isOverloaded() || e.overloadedAt.After(call.startedAt) && call.tag > 1)
 }
 
 // isOverdue reports whether a request that reached an honest member at sentAt would have been committed, by the reports of e.
@@ -173,14 +161,8 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time, isInFirs
 	}
 	isUnreported := isFirstCopy && window == &e.firstCopies && len(call.attempts) == 1 && !call.wasShed() && r.allowsUnreportedCopy(e, c.now)
 	isUnheld := call.countRunning() == 0 && p.receivedAt.After(call.startedAt)
-	if call.isUrgent && p.isOverloaded { // the report does not cover it
-		isUnheld, notBefore = true, selectLaterTime(notBefore, call.startedAt.Add(urgentCopyAge))
-	}
-	sentAt := r.addQueueTime(e, r.getArrivalTime(call))
-	if !isUnreported && !isUnheld && !c.isOverdue(e, sentAt, notBefore) || !c.hasReached(notBefore) {
-		return
-	}
-	if !isUnreported && !isUnheld && !c.isRoundDue(call, e, sentAt, isInFirstRound) {
+	isDue := isUnreported || isUnheld || c.hasTimedOut(call, e) || c.isRoundDue(call, e, notBefore, isInFirstRound)
+	if !isDue || !c.hasReached(notBefore) {
 		return
 	}
 	if isUnreported {
@@ -190,15 +172,42 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time, isInFirs
 	window.admit(c.sendAttempt(call, e), c.now)
 }
 
-// isRoundDue takes a call from sentAt that is overdue at e. Outside the first round, e gets it once the copies of that round are overdue too,
-// or at the last time at which a copy still meets waitBound. Otherwise the calls that ten members withhold would triple the council's load.
-func (c *copier) isRoundDue(call *Call, e *Endpoint, sentAt time.Time, isInFirstRound bool) bool {
-	call.overdueAt = selectEarlierTime(call.overdueAt, c.now)
-	if isInFirstRound || call.isUrgent {
-		return true
+// getCopyTimeout returns the age at which e gets a call whoever else holds it. On a slow council that is the last age at which a copy meets waitBound.
+func (r *Router) getCopyTimeout(e *Endpoint, now time.Time) time.Duration {
+	lastAge := waitBound - r.getExpectedDelay(e, now) - r.getRoundTrip(e.member.Site) - minCopyAge
+	return min(max(lastAge, wholePoolAge), maxCopyTimeout)
+}
+
+// hasTimedOut reports that call has reached its timeout at e. The timer does not run while e itself reports a stall or an overload,
+// in which the pool's copies of every call would only lengthen the queue. A client that is short of CPU learns that from a query first.
+func (c *copier) hasTimedOut(call *Call, e *Endpoint) bool {
+	r, p := c.router, &e.stream.report
+	if call.isUrgent && !p.isStalled { // members admit it in an overload
+		return c.hasReached(call.startedAt.Add(min(r.getCopyTimeout(e, c.now), urgentCopyAge)))
 	}
-	delay := c.router.getExpectedDelay(e, c.now)
-	if lastAt := call.startedAt.Add(waitBound - delay); c.now.Before(lastAt) && (delay < timelyLatency || c.hasReached(lastAt.Add(-wholePoolAge))) {
+	if p.isCongested() || r.getExpectedDelay(e, c.now) >= waitBound {
+		return false
+	}
+	startedAt := selectLaterTime(call.startedAt, selectLaterTime(p.stallEndedAt, e.overloadedAt))
+	timeoutAt := startedAt.Add(r.getCopyTimeout(e, c.now) + r.GetOwnDelay())
+	if !p.receivedAt.IsZero() && p.observedAt.Before(timeoutAt.Add(-wholePoolAge)) {
+		c.wakeAt(r.queryLoad(e, timeoutAt.Add(-r.getRoundTrip(e.member.Site)-minTolerance), c.now))
+		return false
+	}
+	return c.hasReached(timeoutAt)
+}
+
+// isRoundDue reports that call is overdue at e. Outside the first round on a slow council, the copies of that round must be
+// overdue too. Otherwise the calls that ten members withhold would triple the council's load.
+func (c *copier) isRoundDue(call *Call, e *Endpoint, notBefore time.Time, isInFirstRound bool) bool {
+	r := c.router
+	sentAt := r.addQueueTime(e, r.getArrivalTime(call))
+	if !c.isOverdue(e, sentAt, notBefore) || !c.hasReached(notBefore) {
+		return false
+	}
+	call.overdueAt = selectEarlierTime(call.overdueAt, c.now)
+	delay := r.getExpectedDelay(e, c.now)
+	if isInFirstRound || call.isUrgent || delay < timelyLatency && c.now.Sub(call.startedAt) < waitBound {
 		return true
 	}
 	return c.isOverdue(e, selectLaterTime(call.overdueAt, sentAt.Add(addTolerance(delay))), c.now)
@@ -209,46 +218,12 @@ func (r *Router) allowsUnreportedCopy(e *Endpoint, now time.Time) bool {
 	return r.callRate.countRecent(now) < busyClientCallCount && r.unreportedCopyAt.Before(now) && !e.stream.report.isCongested()
 }
 
-// sendRetry sends a call of a backlog, to one member at a time.
-func (c *copier) sendRetry(call *Call, next candidate, notBefore time.Time) {
-	r, e := c.router, next.endpoint
-	window := &e.retries
-	// A call that would time out wastes capacity only in an overload. Otherwise usualLatency may be the length of a past outage.
-	expectedLatency := r.getTargetLatency()
-	if e.isOverloaded() {
-		expectedLatency = max(expectedLatency, r.usualLatency)
-	}
-	if call.isDueWithin(expectedLatency+timelyLatency, c.now) {
-		return
-	}
-	notBefore = selectLaterTime(notBefore, next.refusedAt.Add(refusalPause))
-	if c.now.Before(call.replayAt) && (call.isBacklog(c.now) || e.outage.hasDelayed(call)) && !call.isDueWithin(call.replayAt.Sub(c.now)+maxBackoff, c.now) {
-		notBefore = selectLaterTime(notBefore, call.replayAt)
-	}
-	if call.countRunning() > 0 {
-		notBefore = selectLaterTime(notBefore, call.lastSentAt.Add(maxBackoff))
-	}
-	isTrial := window.size < 1 || window.servedAt.Before(selectLaterTime(next.refusedAt, e.overloadedAt))
-	if isTrial { // members take turns, since a faulty one may withhold every trial
-		notBefore = selectLaterTime(notBefore, r.trials.getNextTrialTime())
-		notBefore = selectLaterTime(notBefore, window.usedAt.Add(2*r.trials.getNextTrialTime().Sub(r.trials.trialAt)))
-	} else if !window.hasRoom(call.principal, 0, c.now) {
-		return
-	}
-	if !c.hasReached(notBefore) || call.countRunning() > 0 && !isTrial && !c.isOverdue(e, call.lastSentAt, notBefore) {
-		return
-	}
-	if isTrial {
-		r.trials = trials{c.now, r.trials.failureCount + 1}
-	}
-	a := c.sendAttempt(call, e)
-	window.admit(a, c.now)
-	a.isLoneRetry = window.size < 2 && !r.hasRetryQueue()
-}
-
 func (c *copier) sendAttempt(call *Call, e *Endpoint) *Attempt {
 	r := c.router
 	c.hasCopied = true
+	if pending := e.findBackoff(call.principal, c.now); pending != nil {
+		pending.start(c.now)
+	}
 	a := r.sendAttempt(call, e, c.now)
 	a.expectedLatency = max(addTolerance(e.stream.report.delay)+r.getRoundTrip(e.member.Site), timelyLatency)
 	return a

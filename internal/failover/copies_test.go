@@ -37,8 +37,8 @@ func TestCopyWaitsForTheDelayThatItsMemberReports(t *testing.T) {
 func TestSlowCouncilGetsCopiesInTwoRounds(t *testing.T) {
 	for name, testCase := range map[string]struct{ delay, secondRoundAge time.Duration }{
 		"once the first copies are overdue": {200 * time.Millisecond, 2 * addTolerance(200*time.Millisecond)},
-		"in time for the bound":             {400 * time.Millisecond, waitBound - 400*time.Millisecond - wholePoolAge},
-		"beyond the bound":                  {600 * time.Millisecond, 2 * addTolerance(600*time.Millisecond)},
+		"at the timeout":                    {400 * time.Millisecond, maxCopyTimeout},
+		"beyond the bound":                  {waitBound, 2 * addTolerance(waitBound)},
 	} {
 		c := newTestClient(t, "a", "b", "c", "d")
 		c.setReports(&bulwarkv1.LoadReport{DelayMs: uint32(testCase.delay.Milliseconds())})
@@ -197,7 +197,7 @@ func TestCallWithAnUnverifiedAnswerIsNotSentAgain(t *testing.T) {
 
 func TestOnlyTwoCopiesGoWithoutAReport(t *testing.T) {
 	c := newTestClient(t, "a", "b", "c")
-	c.setReports(&bulwarkv1.LoadReport{DelayMs: 900})
+	c.setReports(&bulwarkv1.LoadReport{DelayMs: 500})
 	c.unreportedCopyAt = time.Time{}
 	for _, expectedCount := range []int{2, 2, 1} {
 		call := c.startSubmission("engineer")

@@ -78,7 +78,7 @@ func (t *trials) getNextTrialTime() time.Time {
 	return t.trialAt.Add(min(minTargetLatency<<min(t.failureCount, 5), maxTrialInterval))
 }
 
-// narrowWindows takes the failure of a. While other calls succeed promptly, a refusal for overload concerns only its principal.
+// narrowWindows takes the failure of a. A refusal by a member that reports no overload concerns only its principal.
 func (r *Router) narrowWindows(a *Attempt, isShed bool, now time.Time) {
 	e := a.endpoint
 	switch {
@@ -88,7 +88,7 @@ func (r *Router) narrowWindows(a *Attempt, isShed bool, now time.Time) {
 		a.window.size = 0
 	}
 	switch {
-	case !isShed:
+	case !isShed || !e.isOverloaded():
 	case now.Sub(e.retries.servedAt) < r.getTargetLatency():
 		e.retries.size--
 	default:
@@ -131,6 +131,7 @@ func (r *Router) recordService(a *Attempt, now time.Time) {
 		}
 	}
 	a.releaseSlot()
+	e.endBackoff(a)
 	if r.lateCalls.backlogs.Len() > 0 {
 		r.scheduleTick(now, now)
 	}

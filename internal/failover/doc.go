@@ -1,8 +1,9 @@
 // Package failover decides which members get a client's submissions and reads. It has five rules:
 //
 //  1. A call has as many attempts running as it needs answers, at the best members (route.go).
-//  2. A submission is copied to a member only if that member's report shows it to be overdue (copies.go, report.go).
-//  3. Windows bound the copies and the retries at each member (copy_window.go), and the calls of the client (window.go).
+//  2. A late submission goes to the whole pool by a timeout that no other member can extend, and sooner to a member whose
+//     report shows it to be overdue (copies.go, report.go). A member that refuses it gets it again after a backoff (backoff.go).
+//  3. Windows bound the copies at each member (copy_window.go), the backlog of an overload (retries.go), and the calls of the client (window.go).
 //     In an overload the submissions go in batches (stream.go).
 //  4. A member that does not answer a probe is frozen, and its connection is soon replaced (liveness.go).
 //     Another stands in for it once calls wait (spares.go).

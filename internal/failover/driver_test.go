@@ -69,7 +69,7 @@ func (c *testCaller) FailAttempt(*Attempt, error) { c.failureCount++ }
 func newTestClient(t *testing.T, sites ...string) *testClient {
 	c := &testClient{now: testTime}
 	c.Router = New(Config{Driver: c, Window: new(Window), Random: rand.New(rand.NewPCG(1, 2))})
-	c.membership = chaintest.New(t, 4).Council.Membership()
+	c.membership = chaintest.New(t, max(len(sites), 4)).Council.Membership()
 	members := c.membership.Members()
 	c.unreportedCopyAt = testTime.Add(time.Hour)
 	c.baseline, c.baselineAt = 50*time.Millisecond, testTime

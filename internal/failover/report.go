@@ -2,7 +2,6 @@ package failover
 
 import (
 	"cmp"
-	"maps"
 	"time"
 
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -26,8 +25,8 @@ type report struct {
 	receivedAt time.Time
 	// horizon is the time before which a request must have reached an honest member to be committed by now.
 	horizon time.Time
-	// queriedAt is the time of the last query.
-	queriedAt time.Time
+	// queriedAt is the time of the last query, and observedAt that of the last one that the member has answered.
+	queriedAt, observedAt time.Time
 	// stallEndedAt is the arrival of the last report that ended a stall, or zero.
 	stallEndedAt time.Time
 }
@@ -77,6 +76,7 @@ func (r *Router) recordReport(e *Endpoint, received *bulwarkv1.LoadReport, now t
 	}
 	p.isStalled, p.isOverloaded, p.receivedAt = received.GetIsStalled(), received.GetIsOverloaded(), now
 	if !e.probedAt.IsZero() {
+		p.observedAt = e.probedAt
 		p.horizon = selectLaterTime(p.horizon, e.probedAt.Add(r.getRoundTrip(e.member.Site)/2-addTolerance(p.delay)))
 	}
 }
@@ -107,24 +107,4 @@ func (r *Router) queryLoad(e *Endpoint, queryAt, now time.Time) time.Time {
 	}
 	e.sendProbe(now)
 	return time.Time{}
-}
-
-// refusalHistory is what the client has learned about a member's admission.
-type refusalHistory struct {
-	// overloadedAt is the last time at which the member was overloaded, by its reports.
-	overloadedAt time.Time
-	// refusedAt has the last refusal for overload of each principal, for about scoreMemory.
-	refusedAt map[string]time.Time
-	prunedAt  time.Time
-}
-
-func (h *refusalHistory) recordRefusal(principal string, now time.Time) {
-	if h.refusedAt == nil {
-		h.refusedAt = map[string]time.Time{}
-	}
-	if now.Sub(h.prunedAt) > scoreMemory {
-		h.prunedAt = now
-		maps.DeleteFunc(h.refusedAt, func(_ string, refusedAt time.Time) bool { return now.Sub(refusedAt) > scoreMemory })
-	}
-	h.refusedAt[principal] = now
 }

@@ -20,6 +20,13 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 		return time.Time{}
 	}
 	missingCount, dueAt := r.countMissingAttempts(call, now)
+	if !call.isSubmission() {
+		if unaskedCount, timeoutAt := r.countUnaskedMembers(call); now.Before(timeoutAt) {
+			dueAt = selectEarlierTime(dueAt, timeoutAt)
+		} else {
+			missingCount = max(missingCount, unaskedCount)
+		}
+	}
 	for ; missingCount > 0 && !r.isClosed; missingCount-- {
 		if e := r.chooseEndpoint(call, now); e != nil {
 			r.sendAttempt(call, e, now)
@@ -29,6 +36,18 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 		}
 	}
 	return dueAt
+}
+
+// countUnaskedMembers returns how many more members a read needs to have its answers whatever f of them do, and the time from which it asks them.
+// Faulty members could otherwise fail it one after another, each just before its attempt is overdue. A read of one member may be long, and gets more time.
+func (r *Router) countUnaskedMembers(call *Call) (count int, timeoutAt time.Time) {
+	count, timeout := 1, withheldReadFactor*(max(call.plan.HedgeDelay, readTimeout)+r.GetOwnDelay())
+	if call.needsAgreement() {
+		count = r.countRequiredClaims(call)
+	} else {
+		timeout *= withheldReadFactor
+	}
+	return min(count+r.membership.FaultLimit(), len(r.endpoints)) - len(call.attempts), call.startedAt.Add(timeout)
 }
 
 // isWaitingForInvitation reports that a member has refused the call for overload, and no later attempt has got a claim.
