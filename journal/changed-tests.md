@@ -497,6 +497,7 @@ By a model that wrote none of these changes. It ran each restored test.
 | The scenarios' targets | Every attack has the manual's bound or a lower limit, with gateways and with light clients, and redemptions count too. `leader-slow` and `leader-censors-site` went from 1.5 to 1.2 s, `ten-mute-colluders` from 5 to 3.5 s, and `leader-site-frozen-peak` from 1 s to 600 ms. `TestEveryAttackMissesATargetJustOverItsBound` keeps that so. |
 | sim `padding-leader-beside-a-busy-principal` | Restored to 2,000 requests a second from 1,750. It passes at 4 seeds of 4. |
 | sim `overload-of-slow-hosts`, as first written | Restored as `overload-of-slow-hosts-beside-floods`. It passes at 6 seeds of 6. |
+| sim `TestStabilityUnderColluders` | Its constants were tuned on its one seed. All six cases also pass at the seeds 2 to 7, with a highest p99 of exactly the limit of 500 ms. |
 | sim `TestRollingRestartAfterClockCorrectionKeepsDeciding` | Restored to 2 s from the restart. |
 | sim `TestStartupGraceCoversLateLeader` | The old form was wrong once a restart of all members needed a view change. `TestLeaderThatRestartsLateCostsOneViewChange` has its restart and its limit, and allows exactly that view change. |
 | provision `TestGenesisHoldsARegistryOfAnySize` | Restored to 80 MiB, except under `-short`. |

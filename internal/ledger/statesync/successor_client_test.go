@@ -68,3 +68,20 @@ func TestSuccessorClientKeepsOnlyASlowPeersStream(t *testing.T) {
 		})
 	}
 }
+
+// After a stall a member accepts no block until this request succeeds.
+func TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds(t *testing.T) {
+	council := chaintest.New(t, 4).Council
+	virtualtime.Test(t, func(t *testing.T) {
+		var client SuccessorClient
+		remote := &distantPeer{roundTrip: 2100 * time.Millisecond}
+		var err error
+		for range 5 {
+			if _, err = client.FetchSuccessor(t.Context(), remote.openStream, 1, council); err == nil {
+				break
+			}
+		}
+		time.Sleep(2 * maxIdleDuration) // ends the peer's goroutines
+		require.ExpectFailure(t, "timeout", err)
+	})
+}

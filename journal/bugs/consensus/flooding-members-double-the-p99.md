@@ -5,4 +5,4 @@
 **Cause, as far as traced.** Peers read a flooder slowly, so it forwards its clients' requests late, and [clients take time to leave it](../../client-retries.md#members-that-forward-late).
 
 **Test.** `TestTenFloodingMembersAtMostDoubleTheP99` covers the members' part in the simulator, and passes. Floods of forged requests, ordered requests and repeated proposals raised a p99 of 73 ms to at most 87.
-The simulator does not run the real client, and its gateways prefer honest members. So no deterministic test shows the bug.
+Its gateways use only honest members. `TestFloodingMembersThatServeClientsAtMostDoubleTheP99` is an expected failure: with gateways that may use the flooders, the p99 rose from 73 to 299 ms.

@@ -28,6 +28,7 @@ a block has taken T, until it has ended and for as long again, up to 3 s in all.
 So a faulty leader cannot censor behind repeated checks. With a colluding administrator it gains about twice each of those checks, less T, which is nothing if a check takes under 125 ms.
 
 **What remains.** A block whose check takes over 3 s is too old for votes. Requests wait for the check under any leader. Only applying a change set over several blocks would end both.
+`TestLargeProposalsDelayNoRequestBeyondTheBound` is an expected failure for the wait.
 
 **Tests.** `TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine` and `TestEachCauseOfComplaintHasItsTimeout`. `TestSlowChangeSetCheckReplacesNoLeader` runs whole members, and failed with checks of 0.6 and 1.5 s.
 `TestCensoringLeaderIsReplacedAfterAChangeSetCheck` covers the limit. The tests of the timers of single requests [went with those timers](../../changed-tests.md#every-test-of-the-fourth-release-that-is-gone).

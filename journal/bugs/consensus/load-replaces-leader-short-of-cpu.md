@@ -13,3 +13,4 @@ An overload of all hosts is different: f + 1 members could report it in their he
 **On separate machines.** `985428ab` replaced four correct leaders in six runs of [the main job](../../speed-at-full-size.md), and `e4294013` none in eight, nor in ten minutes. Ten members once complained there, so the margin is thin.
 
 **Tests.** `TestFindingsOfTheSearchMeetTheirBounds/large-requests-on-slow-hosts` is an expected failure.
+`TestShortStallOfTheLeadersMachineReplacesNoLeader` is an expected failure too: in the simulator a stall of 200 ms replaced the leader at 4 seeds of 4, and one of 150 ms at none.

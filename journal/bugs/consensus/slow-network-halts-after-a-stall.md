@@ -12,4 +12,4 @@ A longer lifetime would also have ended the halt, but it is the time for which l
 
 With that pause, 30 calls got no answer in 60 s before the fix, and none after it. At round trips of 1.8 s every call is answered too. From 2 s on, a poll's answer exceeds its timeout, and the member logs that it cannot confirm the membership.
 
-**Test.** `TestSuccessorClientKeepsOnlyASlowPeersStream`.
+**Test.** `TestSuccessorClientKeepsOnlyASlowPeersStream`. For the round trips over 2 s, `TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds` is an expected failure.
