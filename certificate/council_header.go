@@ -15,7 +15,7 @@ var (
 	ErrSupersededMembership = errors.New("signed by a superseded membership")
 	// ErrUnknownMembership means that the verifier lacks the transitions to the
 	// membership that signed the certificate.
-	ErrUnknownMembership = errors.New("signed by an unknown membership; run `bulwark council update`")
+	ErrUnknownMembership = errors.New("signed by an unknown membership; run `bulwark council update`, or get a current council.json if too few members answer")
 )
 
 // AuthenticateHeader checks that a header is in the council's log: the latest

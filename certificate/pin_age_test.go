@@ -11,7 +11,6 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
-	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/testutil/virtualtime"
 )
@@ -60,17 +59,19 @@ func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
 	})
 }
 
-func TestConfirmationFromAFastClockLastsNoLongerThanTheLimit(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		council := chaintest.New(t, 4, []byte("genesis")).Council
-		time.Sleep(time.Until(council.Genesis().Time.Time()))
+func TestRunningVerifierFollowsAnUpdateOfItsFile(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		path := filepath.Join(t.TempDir(), "council.json")
-		require.Value(pinfile.Store(path, council, time.Now().Add(20*24*time.Hour)))
-		time.Sleep(certificate.DefaultMaxPinAge + time.Hour)
-		var wrongAnswer error
-		if certificate.NewVerifier(require.Value(certificate.LoadCouncil(path))).CheckPinAge() == nil {
-			wrongAnswer = errors.New("the pin is accepted after its limit")
+		require.Value(pinfile.Store(path, council.Pinned, time.Now()))
+		verifier := certificate.NewVerifier(require.Value(certificate.LoadCouncil(path)))
+		retired := apitest.Submit(t, council.Connect(client.Options{}), "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved).Certificate
+		require.NoError(t, verifier.Verify(retired))
+
+		council.RotateKeys()
+		require.Value(pinfile.Store(path, council.Latest(), time.Now()))
+		time.Sleep(time.Second)
+		if err := verifier.Verify(retired); !errors.Is(err, certificate.ErrSupersededMembership) {
+			t.Errorf("got the error %v for a certificate of the retired keys, expected ErrSupersededMembership", err)
 		}
-		require.ExpectFailure(t, "accepted after its limit", wrongAnswer)
 	})
 }

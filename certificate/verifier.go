@@ -3,6 +3,7 @@ package certificate
 import (
 	"fmt"
 	"math"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	NoMaxPinAge time.Duration = math.MaxInt64
 	// maxConfirmationLead is how far the local clock may be behind the time that dates a council file.
 	maxConfirmationLead = time.Hour
+	// fileCheckInterval is the time for which a verifier can miss an update of its council file.
+	fileCheckInterval = time.Second
 )
 
 // Verifier verifies certificates offline under the latest membership that it
@@ -23,19 +26,41 @@ type Verifier struct {
 	// pinned is the council that the verifier was given.
 	pinned    *Council
 	maxPinAge time.Duration
-	// staleAt is the Timestamp from which the age of the council file must be checked again.
-	staleAt atomic.Int64
+	// fileCheck is the last check that the council file has passed, or nil.
+	fileCheck atomic.Pointer[fileCheck]
+}
+
+// fileCheck has wall-clock times, since the monotonic clock stops while a machine is suspended.
+type fileCheck struct {
+	checkedAt, staleAt Timestamp
+	// stored was parsed from a file of that size. Every membership change makes the file larger.
+	stored *Council
+	size   int64
+}
+
+// loadStored returns the council in the file at path, and the size of that file. It parses the file only if that has changed since last.
+func (v *Verifier) loadStored(path string, last *fileCheck) (_ *Council, size int64) {
+	info, err := os.Stat(path)
+	if err == nil && (last == nil || info.Size() != last.size) {
+		if updated, err := LoadCouncil(path); err == nil && updated.ID() == v.pinned.ID() {
+			return updated, info.Size()
+		}
+	}
+	if last == nil {
+		return v.pinned, 0
+	}
+	return last.stored, last.size
 }
 
 // NewVerifier returns a verifier that trusts council. If that is from LoadCouncil, Verify fails with ErrStalePin once
-// the file has not been confirmed for DefaultMaxPinAge. `bulwark council update` renews it, also for a running verifier.
+// the file has not been confirmed for DefaultMaxPinAge. `bulwark council update` renews it, and a running verifier follows the file within a second.
 // A council from ParseCouncil has no confirmation, so its age is that of its latest membership. A caller that has a
 // Confirmation checks it with Council.FindConfirmationTime, and passes NoMaxPinAge.
 func NewVerifier(council *Council) *Verifier {
 	return NewVerifierWithMaxPinAge(council, DefaultMaxPinAge)
 }
 
-// NewVerifierWithMaxPinAge is NewVerifier with another limit, such as NoMaxPinAge.
+// NewVerifierWithMaxPinAge is NewVerifier with another limit. With NoMaxPinAge it reads no file, so the caller passes each change to Follow.
 func NewVerifierWithMaxPinAge(council *Council, maxPinAge time.Duration) *Verifier {
 	verifier := &Verifier{pinned: council, maxPinAge: maxPinAge}
 	verifier.council.Store(council)
@@ -45,8 +70,11 @@ func NewVerifierWithMaxPinAge(council *Council, maxPinAge time.Duration) *Verifi
 // CheckPinAge fails with ErrStalePin if the council file is older than the verifier's limit. Only that
 // file and its Confirmation count, because retired keys could date the transitions of a certificate.
 func (v *Verifier) CheckPinAge() error {
-	path := v.pinned.Path()
-	if !v.pinned.isFromFile || v.maxPinAge == NoMaxPinAge || int64(TimestampOf(time.Now())) < v.staleAt.Load() {
+	if !v.pinned.isFromFile || v.maxPinAge == NoMaxPinAge {
+		return nil
+	}
+	path, last, now := v.pinned.Path(), v.fileCheck.Load(), TimestampOf(time.Now())
+	if last != nil && now < last.staleAt && now.Sub(last.checkedAt).Abs() < fileCheckInterval {
 		return nil
 	}
 	if path == "" {
@@ -56,11 +84,12 @@ func (v *Verifier) CheckPinAge() error {
 		}
 		return nil
 	}
-	confirmation, stored := LoadConfirmation(path), v.pinned // in this order, because an update writes the confirmation last
-	if updated, err := LoadCouncil(path); err == nil && updated.ID() == v.pinned.ID() {
-		stored = updated
-	}
+	confirmation := LoadConfirmation(path) // first, because an update writes it last
+	stored, size := v.loadStored(path, last)
 	staleAt := stored.FindConfirmationTime(confirmation, maxConfirmationLead).Add(v.maxPinAge)
+	if last != nil && last.staleAt.Time().After(staleAt) { // a copy in progress does not undo a confirmation
+		staleAt = last.staleAt.Time()
+	}
 	if !time.Now().Before(staleAt) {
 		return fmt.Errorf("%w: %s has not been confirmed within the last %s; check the clock, and then run `bulwark council update`, or get a current file with its %s file",
 			ErrStalePin, path, v.maxPinAge, ConfirmationSuffix)
@@ -68,7 +97,7 @@ func (v *Verifier) CheckPinAge() error {
 	if err := v.Follow(stored.Transitions()...); err != nil {
 		return fmt.Errorf("follow %s: %w", path, err)
 	}
-	v.staleAt.Store(int64(TimestampOf(staleAt)))
+	v.fileCheck.Store(&fileCheck{now, TimestampOf(staleAt), stored, size})
 	return nil
 }
 

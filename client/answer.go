@@ -57,11 +57,12 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 			verified.Claim, err = makeRefusalClaim(call, refusal.Reason), refusal
 		}
 	}
+	id := getEndpoint(answer.attempt.GetEndpoint()).member.ID
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	values, isFinal := c.router.RecordAnswer(answer.attempt, verified, time.Now())
+	c.mutex.Unlock()
 	if !isFinal {
-		return nil, nil
+		return nil, c.checkQuorumIsReachable(call, id, verified.Claim)
 	}
 	return values, err
 }

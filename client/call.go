@@ -30,6 +30,8 @@ type call struct {
 	hint             error
 	// agreedValues is the result, if the answer to a query frame has ended the call.
 	agreedValues []any
+	// quorumClaimants have made a claim that needs a quorum. It is set only with Options.Members.
+	quorumClaimants []certificate.MemberID
 }
 
 // answer ends an attempt. It has an error, an unverified entry with its header, or a read's value.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -34,5 +35,18 @@ func TestClientOfFewerMembersThanAQuorumReportsNoCertifiedRequestAsMissing(t *te
 		}
 		council.Members[1].SetFault(apitest.Fault{})
 		require.Value(subset.Get(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID))
+	})
+}
+
+func TestSubmissionToFewerMembersThanAQuorumDoesNotWaitForOne(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		subset := council.Connect(client.Options{Members: []certificate.MemberID{0, 1}})
+		pending, expired := apitest.NewFirmwarePush(), apitest.NewOpening(20)
+		pending.ID, expired.ID = subset.NewRequestID(), certificate.NewRequestID(time.Now().Add(-2*certificate.RequestWindow))
+		for name, request := range map[string]certificate.Request{"pending": pending, "expired": expired} {
+			if _, err := subset.Submit(apitest.NewContext(t), engineer, request); !errors.Is(err, client.ErrTooFewMembers) || !errors.Is(err, client.ErrUnknownOutcome) {
+				t.Errorf("the %s request got the error %v, expected an unknown outcome with ErrTooFewMembers", name, err)
+			}
+		}
 	})
 }

@@ -28,8 +28,10 @@ type pinAge struct {
 	// expiresAt is a certificate.Timestamp of the wall clock, since the monotonic one stops while a machine is suspended.
 	expiresAt atomic.Int64
 	// The fields below are guarded by Client.mutex.
-	recordedAt time.Time
-	idleTimer  *time.Timer
+	// confirmation is the latest one, with the time of DateConfirmation.
+	confirmation Confirmation
+	recordedAt   time.Time
+	idleTimer    *time.Timer
 }
 
 func (p *pinAge) extend(expiresAt time.Time) {
@@ -44,7 +46,7 @@ func (p *pinAge) extend(expiresAt time.Time) {
 // startPinAge dates the pin without reading a file, and starts the renewals of an idle client.
 func (c *Client) startPinAge(pinned *certificate.Council) {
 	maxAge := c.options.MaxPinAge
-	c.pin.pinned = pinned
+	c.pin.pinned, c.pin.confirmation = pinned, c.options.Confirmation
 	c.pin.extend(pinfile.NewClientPin(pinned, pinfile.Confirmation(c.options.Confirmation), maxAge).ConfirmedAt.Add(maxAge))
 	interval := max(maxAge/idleRenewalDivisor, time.Second)
 	c.mutex.Lock()
@@ -81,7 +83,7 @@ func (c *Client) checkPinAge() error {
 		pinned = stored
 	}
 	c.mutex.Lock()
-	pin := pinfile.NewClientPin(c.Council(), pinfile.Confirmation(c.confirmer.latest), maxAge)
+	pin := pinfile.NewClientPin(c.Council(), pinfile.Confirmation(c.pin.confirmation), maxAge)
 	c.mutex.Unlock()
 	if stored := pinfile.LoadClientPin(pinned, maxAge); stored.ConfirmedAt.After(pin.ConfirmedAt) {
 		pin = stored
@@ -92,10 +94,29 @@ func (c *Client) checkPinAge() error {
 	return c.FollowUntil(pin.Council, pin.ConfirmedAt.Add(maxAge))
 }
 
+// DateConfirmation returns the time to store for a confirmation that this client made at the local time confirmedAt.
+// That is earlier if the local clock is far ahead of the members', since the record outlasts a correction of the clock.
+func (c *Client) DateConfirmation(confirmedAt time.Time) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.dateConfirmation(confirmedAt)
+}
+
+// dateConfirmation needs the mutex.
+func (c *Client) dateConfirmation(confirmedAt time.Time) time.Time {
+	var clocks pinfile.MemberClocks
+	for _, report := range c.listRecentClockReports(time.Now()) {
+		clocks.AddReport(report.askedAt, max(report.wall, report.council))
+	}
+	return clocks.LimitTime(confirmedAt, c.Council().Membership())
+}
+
 // recordConfirmation renews the pin, and at most once in its renewal age also the user's cache. It needs the mutex.
 func (c *Client) recordConfirmation(confirmation Confirmation) {
 	maxAge, council := c.options.MaxPinAge, c.Council()
 	c.confirmer.latest = confirmation
+	confirmation.Time = c.dateConfirmation(confirmation.Time)
+	c.pin.confirmation = confirmation
 	c.pin.extend(confirmation.Time.Add(maxAge))
 	if confirmation.Time.Round(0).Sub(c.pin.recordedAt).Abs() <= pinfile.GetRenewalAge(maxAge) {
 		return

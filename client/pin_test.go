@@ -95,3 +95,18 @@ func TestConfirmationOfAnEarlierClientDatesThePin(t *testing.T) {
 		}
 	})
 }
+
+// The client's clock is 3 h fast, and the members' clocks show that 2 h have passed.
+func TestCacheDatesAConfirmationByTheMembersIfTheClockIsFast(t *testing.T) {
+	runWithCouncilFile(t, func(t *testing.T, council *apitest.Council, path string, _ func() *client.Client) {
+		memberTime, pinned := time.Now().Add(2*time.Hour), require.Value(certificate.LoadCouncil(path))
+		council.SuspendHosts(5 * time.Hour)
+		council.WallClockLag.Store(int64(3 * time.Hour))
+		c := connectWithPin(t, pinned, client.Options{Dial: council.Dial})
+		require.Value(c.UpdateCouncil(apitest.NewContext(t)))
+		c.Close()
+		if _, recorded := pinfile.FindCache(pinned).Load(); recorded.Time.Sub(memberTime).Abs() > time.Minute {
+			t.Errorf("the cache has the time %s, expected the members' time %s", recorded.Time, memberTime)
+		}
+	})
+}

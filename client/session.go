@@ -119,12 +119,6 @@ func (c *Client) prepareSession(signer Signer) error {
 
 // runRead is runConfirmedQuery with read authentication.
 func runRead[T any](ctx context.Context, c *Client, signer Signer, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
-	if len(c.options.Members) > 0 {
-		var cancel context.CancelCauseFunc
-		ctx, cancel = context.WithCancelCause(ctx)
-		defer cancel(nil)
-		ask = failWithoutQuorum(c, cancel, ask)
-	}
 	return retryWithCouncilTime(ctx, c, func() ([]T, error) {
 		for {
 			startedAt := certificate.TimestampOf(c.Now())

@@ -53,11 +53,12 @@ func (g *Guard) confirmPin(ctx context.Context, pinned *certificate.Council) (*c
 	if err != nil {
 		return nil, fmt.Errorf("confirm %s: %w", g.councilPath, err)
 	}
+	confirmedAt := g.client.DateConfirmation(startedAt)
 	recordedAt := pinfile.NewPin(pinned, g.loadConfirmation(), g.getRenewalAge()).ConfirmedAt
-	if latest == pinned && startedAt.Sub(recordedAt) <= g.getRenewalAge() {
+	if latest == pinned && confirmedAt.Sub(recordedAt) <= g.getRenewalAge() {
 		return latest, nil
 	}
-	if _, err := pinfile.Store(g.councilPath, latest, startedAt); err != nil {
+	if _, err := pinfile.Store(g.councilPath, latest, confirmedAt); err != nil {
 		message := "cannot store the new membership; run `bulwark council update`"
 		if latest == pinned {
 			message = "cannot renew the pin; run `bulwark council update`"

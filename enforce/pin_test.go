@@ -220,3 +220,19 @@ func TestFailedVerificationAfterTheRedemptionIsNoRefusal(t *testing.T) {
 		f.checkUpload(handler, http.StatusForbidden, approval, "/", 0, nil) // the guard now knows the membership, and redeems nothing
 	})
 }
+
+// The device's clock is 2 h fast. After its correction, the record must not be 2 h younger than the confirmation.
+func TestConfirmationFromAFastClockLastsNoLongerThanTheLimit(t *testing.T) {
+	const lead = 2 * time.Hour
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.RotateKeys() // the guard stores every change
+		startedAt := time.Now()
+		f.SuspendHosts(lead)
+		f.WallClockLag.Store(int64(lead))
+		require.NoError(t, f.guard.UpdatePin(apitest.NewContext(t)))
+		if recordedAt := pinfile.LoadConfirmation(f.pinPath).Time; recordedAt.Sub(startedAt).Abs() > time.Minute {
+			t.Errorf("the device's record has the time %s, expected the members' time %s", recordedAt, startedAt)
+		}
+	})
+}

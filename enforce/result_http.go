@@ -3,9 +3,11 @@ package enforce
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -86,6 +88,21 @@ type statusWriter struct {
 	http.ResponseWriter
 	status     int
 	isHijacked bool
+	// bodySize counts the written bytes, and hasFailed reports an error of any write.
+	bodySize  int64
+	hasFailed bool
+}
+
+// isComplete reports whether the handler has given request a whole response. One that returns after its
+// caller has left may have stopped before or during the action, whatever it had written until then.
+func (w *statusWriter) isComplete(request *http.Request) bool {
+	declaredSize, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
+	hasBody := request.Method != http.MethodHead && w.status != http.StatusNoContent && w.status != http.StatusNotModified
+	if w.hasFailed || err == nil && hasBody && w.bodySize < declaredSize {
+		return false
+	}
+	// A caller can leave as soon as it has the last declared byte.
+	return request.Context().Err() == nil || w.status != 0 && (err == nil || !hasBody)
 }
 
 func (w *statusWriter) WriteHeader(status int) {
@@ -97,7 +114,10 @@ func (w *statusWriter) WriteHeader(status int) {
 
 func (w *statusWriter) Write(data []byte) (int, error) {
 	w.status = cmp.Or(w.status, http.StatusOK)
-	return w.ResponseWriter.Write(data)
+	size, err := w.ResponseWriter.Write(data)
+	w.bodySize += int64(size)
+	w.hasFailed = w.hasFailed || err != nil && !errors.Is(err, http.ErrBodyNotAllowed)
+	return size, err
 }
 
 // Flush implements http.Flusher.
@@ -116,12 +136,16 @@ func (w *statusWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // Unwrap serves http.ResponseController.
 func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// serveAndReport reports nothing if handler panics or takes over the connection.
+// serveAndReport reports nothing if handler panics or takes over the connection, and no success without a complete response.
 func (r *httpReporter) serveAndReport(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
 	recorder := &statusWriter{ResponseWriter: writer}
 	handler.ServeHTTP(recorder, request)
-	if status := cmp.Or(recorder.status, http.StatusOK); !recorder.isHijacked {
-		r.reportErrorStatus(status)
+	if recorder.isHijacked {
+		return
+	}
+	status := cmp.Or(recorder.status, http.StatusOK)
+	r.reportErrorStatus(status)
+	if recorder.isComplete(request) {
 		r.reportSuccess(status)
 	}
 }

@@ -1,6 +1,7 @@
 package enforce_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -182,6 +183,38 @@ func TestCouncilOnRules4GetsNoResult(t *testing.T) {
 		require.Value(guard.ReportResult(apitest.NewContext(t), redeemed, enforce.Result{HasSucceeded: true}))
 		if redeemed.AwaitsResult() || council.CountSubmissions() != submissionCount {
 			t.Errorf("AwaitsResult is %t, and %d results were submitted", redeemed.AwaitsResult(), council.CountSubmissions()-submissionCount)
+		}
+	})
+}
+
+func TestMiddlewareReportsNoSuccessWithoutACompleteResponse(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, test := range []struct {
+			callerLeaves                 bool
+			declaredSize, body, expected string
+		}{
+			{true, "", "", "unreported"}, {true, "", "part", "unreported"}, {false, "9", "part", "unreported"},
+			{true, "4", "done", "succeeded with exit code 200"}, {false, "", "", "succeeded with exit code 200"},
+		} {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			handler := f.guard.Middleware(func(*http.Request) (action, resource string) { return "pump.stop", "pump/east/0001" },
+				http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					if test.declaredSize != "" {
+						writer.Header().Set("Content-Length", test.declaredSize)
+					}
+					if test.body != "" {
+						require.Value(writer.Write([]byte(test.body)))
+					}
+					if test.callerLeaves {
+						cancel()
+					}
+				}))
+			approval := f.requestStop()
+			callStop(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				handler.ServeHTTP(writer, request.WithContext(ctx))
+			}), approval, "")
+			f.checkResult(approval, test.expected)
 		}
 	})
 }

@@ -50,10 +50,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - No test runs the commands of `docs/engineer.md` or `docs/deployment.md`. One checks only that their commands and flags exist, so an example that the policy denies can go unnoticed.
 - The examples of `docs/audit.md` work, but its sections from "Mirror" on are hard to read on a first pass. They use "frame", "QC" and "tile" with no link to the glossary, which lacks "tile".
 
-## Unclear messages
-
-- With a retired `council.json`, `--source data/log` advised `council update`, which fails with f or fewer survivors.
-
 ## Never tried on real processes
 
 - A full table of open attempts, and a full shared table of unacknowledged uses.

@@ -13,7 +13,7 @@ and one flag supplies it: `--membership HASH` names the latest membership. No re
 | May `council update` renew a stale pin? | Only with the hash. | Yes, as for devices before. The same adversary answers the update, so a daily job on a machine that was off for a year would have trusted it. |
 | Offline `verify`, and a mirror? | The same limit. The record beside the file, the user's cache or the hash satisfies it. | Accepting entries that are dated within 30 days of the confirmation: leaked keys choose the date. A record in `mirror.json`: whoever supplies the mirror writes it. |
 | An idle process? | It confirms four times within the limit, and reads the files again once its pin is stale. | Nothing, which would fail a gateway for emergencies when it is first needed. |
-| A client's clock is slow? | A record up to the limit in the future counts, and so does a membership that starts in the future. | The devices' limit of an hour, which a wrong time zone exceeds. A record from a fast clock can now last twice the limit. |
+| A client's clock is slow? | A record up to the limit in the future counts, and so does a membership that starts in the future. | The devices' limit of an hour, which a wrong time zone exceeds. A record from a fast clock then lasted twice the limit, until it got [the members' time](bugs/membership/fast-clock-prolongs-pin.md). |
 | `exec --membership`? | A usage error. | In a device's script it would lift the limit for good. |
 
 An audit used to allow 3 s for a confirmation, because it went on without one. It now allows `--timeout`, and 3 s only with the flag. A command that follows the log treats

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -125,25 +126,24 @@ is enough to report the changes.`,
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			startedAt := time.Now()
-			latest, err := fetchLatestCouncil(ctx, start, trustsOneMember, newCommandLogger(command))
+			latest, confirmedAt, err := fetchLatestCouncil(ctx, start, trustsOneMember, newCommandLogger(command))
 			if errors.Is(err, trustroot.ErrConflictingSuccessors) {
 				return err
 			}
 			summary := "Pinned the latest membership"
 			if errors.Is(err, errCouncilHalted) || err != nil && start != pinned {
-				summary, startedAt = "Pinned a later membership, but "+errCouncilHalted.Error(), time.Time{}
+				summary, confirmedAt = "Pinned a later membership, but "+errCouncilHalted.Error(), time.Time{}
 			} else if err != nil {
 				return &exitError{exitUnknown, fmt.Errorf("%w\nif most of the pinned members have been replaced, copy a current council.json or use --trust-one-member", err)}
 			}
 			if err := flags.checkMembershipHash(latest); err != nil {
 				return err
 			}
-			if latest, err = pinfile.Store(flags.councilPath, latest, startedAt); err != nil {
+			if latest, err = pinfile.Store(flags.councilPath, latest, confirmedAt); err != nil {
 				return err
 			}
 			// A guard of release 263f522 takes the pin's age from this time. Only the file's owner can set it, and later guards do not need it.
-			_ = os.Chtimes(flags.councilPath, time.Time{}, startedAt)
+			_ = os.Chtimes(flags.councilPath, time.Time{}, confirmedAt)
 			return printCouncil(command, flags.councilPath, latest, fmt.Sprintf("%s; new changes: %d.", summary, len(latest.Transitions())-len(pinned.Transitions())))
 		},
 	}
@@ -155,16 +155,29 @@ is enough to report the changes.`,
 
 var errCouncilHalted = errors.New("too few members have a recent block to confirm that it is the latest")
 
-// fetchLatestCouncil polls every member of each membership from pinned on.
+// fetchLatestCouncil polls every member of each membership from pinned on, and returns the time to record for the confirmation.
 // With errCouncilHalted, it has followed at least one change.
-func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trustsOneMember bool, logger *slog.Logger) (*certificate.Council, error) {
+func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trustsOneMember bool, logger *slog.Logger) (_ *certificate.Council, confirmedAt time.Time, _ error) {
 	var reports trustroot.Reports
-	return trustroot.Follow(pinned, func(council *certificate.Council) (*certificate.Council, error) {
+	startedAt := time.Now()
+	latest, err := trustroot.Follow(pinned, func(council *certificate.Council) (*certificate.Council, error) {
+		var mutex sync.Mutex
+		var clocks pinfile.MemberClocks
+		hasReported := map[certificate.MemberID]bool{}
+		defer func() { confirmedAt = clocks.LimitTime(startedAt, council.Membership()) }()
 		poll := trustroot.Poll{
 			Council: council, Members: council.Membership().Members(), Logger: logger, Reports: &reports,
 			IsTrusted: func(*certificate.Transition) bool { return trustsOneMember },
 			Query: func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
-				return trustroot.QueryMember(ctx, council, member, dialMember)
+				askedAt := time.Now()
+				answer, err := trustroot.QueryMember(ctx, council, member, dialMember)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err == nil && !hasReported[member.ID] {
+					hasReported[member.ID] = true
+					clocks.AddReport(askedAt, answer.Time)
+				}
+				return answer, err
 			},
 		}
 		pollCtx, cancel := context.WithCancelCause(ctx)
@@ -174,4 +187,5 @@ func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trusts
 		}
 		return poll.Run(pollCtx)
 	})
+	return latest, confirmedAt, err
 }

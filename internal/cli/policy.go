@@ -13,10 +13,12 @@ import (
 	"golang.org/x/term"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
 	"github.com/bulwark-council/bulwark/internal/state"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 func newPolicyCommand() *cobra.Command {
@@ -45,9 +47,10 @@ func newPolicyCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Validate a Cedar policy, check it against a registry, and run example cases",
-		Long: `Validate a Cedar policy and run example cases against it, offline. With --registry, or
-with --council or --key as an administrator or auditor, also check its roles and
-attributes against those principals and resources. Exits 1 if it is invalid, has a
+		Long: `Validate a Cedar policy and run example cases against it. With --registry, or with
+a council and the key of an administrator or auditor, also check its roles and
+attributes against those principals and resources. $BULWARK_COUNCIL and $BULWARK_KEY
+count if both are set and there is no --registry. Exits 1 if it is invalid, has a
 problem, or fails a case.
 
 ` + policy.EntityHelp,
@@ -69,10 +72,10 @@ problem, or fails a case.
 	return command
 }
 
-// loadRegistry returns nil if no flag names a registry. The environment alone
-// does not, so that the command stays offline.
+// loadRegistry returns nil if nothing names a registry, or if only the environment does and its key may not read that.
 func (f *policyCheckFlags) loadRegistry(command *cobra.Command, set *policy.Set) (*policy.Registry, error) {
-	isOnline := f.councilPath != "" || f.keyPath != ""
+	isFromEnvironment := f.councilPath == "" && f.keyPath == ""
+	isOnline := !isFromEnvironment || len(f.registryPaths) == 0 && os.Getenv("BULWARK_COUNCIL") != "" && f.hasKey()
 	if !isOnline && len(f.registryPaths) == 0 {
 		return nil, nil
 	}
@@ -84,6 +87,9 @@ func (f *policyCheckFlags) loadRegistry(command *cobra.Command, set *policy.Set)
 		}
 		defer s.close()
 		registry, err = s.fetchRegistry(policy.RegistrySelection{HasPrincipals: true, HasResources: set.DependsOnResources()})
+		if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.Reason == bulwarkv1.Reason_REASON_PERMISSION_DENIED && isFromEnvironment {
+			return nil, nil
+		}
 		if err != nil || len(f.registryPaths) == 0 {
 			return registry, s.explainError(err)
 		}
@@ -128,7 +134,7 @@ func (r *policyReport) print(output io.Writer) {
 	printPolicyWarnings(output, r.Warnings)
 	printProblems(output, r.Problems)
 	if !r.HasRegistry {
-		fmt.Fprintln(output, "Roles and attributes were not checked against a registry; add --council or --registry.")
+		fmt.Fprintln(output, "Roles and attributes were not checked against a registry; add --registry, or --council and the key of an administrator or auditor.")
 	}
 	for _, result := range r.Cases {
 		if result.Failure == "" {

@@ -35,6 +35,12 @@ type searchView struct {
 	Warning string `json:"warning"`
 }
 
+func (v *searchView) addWarning(sentence string) {
+	if !strings.Contains(v.Warning, sentence) {
+		v.Warning = strings.TrimSpace(v.Warning + " " + sentence)
+	}
+}
+
 // searchEntries takes the parameters of the page's URL: query, since, until and before.
 func (c *Console) searchEntries(request *http.Request) (any, error) {
 	ctx, terms := request.Context(), strings.Fields(request.FormValue("query"))
@@ -140,7 +146,7 @@ func parseTimeRange(since, until string) (filter client.SearchFilter, err error)
 
 func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, foldedTerms []string, endIndex uint64) (*searchView, error) {
 	found, isDecisionListed := &searchView{Entries: []entryView{}}, map[certificate.RequestKey]bool{}
-	pageEndIndex := endIndex
+	pageEndIndex, operations := endIndex, c.newOperationFilter(ctx, foldedTerms)
 	isOnNewerPage := func(view entryView) bool {
 		decision := view.decision
 		if decision == nil || pageEndIndex == 0 || decision.Certificate.Index < pageEndIndex {
@@ -157,9 +163,13 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 		}
 		for batch := range slices.Chunk(page.Results, pageLength) {
 			for i, view := range c.describeResults(ctx, batch) {
+				isCertain := operations.limitView(&view, batch[i].Entry)
 				// A decision's row stands for its pending entry too.
 				if key := batch[i].Entry.Request.Key(); !isDecisionListed[key] && !isOnNewerPage(view) && c.matchesTerms(ctx, batch[i], view, foldedTerms) {
 					isDecisionListed[key], found.Entries = true, append(found.Entries, view)
+					if !isCertain {
+						found.addWarning(describeUncertainOperation(&view))
+					}
 				}
 				if len(found.Entries) == pageLength {
 					found.NextIndex = batch[i].Certificate.Index
@@ -169,7 +179,7 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 		}
 		endIndex, found.NextIndex = page.NextIndex, page.NextIndex
 		if page.RetainedFromIndex > 0 {
-			found.Warning = fmt.Sprintf("The entries before index %d have been deleted after the council's retention, and are not searched. A mirror may have them.", page.RetainedFromIndex)
+			found.addWarning(fmt.Sprintf("The entries before index %d have been deleted after the council's retention, and are not searched. A mirror may have them.", page.RetainedFromIndex))
 		}
 		if endIndex == 0 {
 			break

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
@@ -39,12 +40,33 @@ func (t *Text) MatchesAll(terms []string, extraText string) bool {
 	})
 }
 
+// ListCoveringResources returns the resources of the fleet request on which a lease or a freeze would cover one of terms.
+func ListCoveringResources(request *certificate.Request, terms []string) (resources []string) {
+	for resource := range request.AllResources() {
+		prefix := foldCase(codec.EscapeText(resource)) + "/"
+		if slices.ContainsFunc(terms, func(term string) bool { return strings.HasPrefix(term, prefix) }) {
+			resources = append(resources, resource)
+		}
+	}
+	return resources
+}
+
+// LimitOperation states that the fleet's lease or freeze covers the descendants of no other resources than these.
+func (t *Text) LimitOperation(resources []string) {
+	t.hasOperation = t.hasOperation && len(resources) > 0
+	names := make([]string, len(resources))
+	for i, resource := range resources {
+		names[i] = codec.EscapeText(resource)
+	}
+	t.operatedResources = strings.Join(names, "\n")
+}
+
 // coversResource reports whether the entry's lease or freeze is on an ancestor of the resource term.
 func (t *Text) coversResource(term string) bool {
 	if !t.hasOperation || !strings.Contains(term, "/") {
 		return false
 	}
-	for name := range strings.SplitSeq(foldCase(cmp.Or(t.Resources, t.Resource)), "\n") {
+	for name := range strings.SplitSeq(foldCase(cmp.Or(t.operatedResources, t.Resources, t.Resource)), "\n") {
 		if strings.HasPrefix(term, name+"/") {
 			return true
 		}

@@ -46,6 +46,8 @@ type Text struct {
 
 	// hasOperation means that the entry starts or ends a lease or a freeze, which covers the descendants of its resources.
 	hasOperation bool
+	// operatedResources, unless it is empty, replaces Resources for that.
+	operatedResources string
 }
 
 // NewText returns the text of the entry at index. Times are in UTC. cited is

@@ -103,16 +103,29 @@ func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
 			err = n.advanceListing(ctx, position)
 		}
 		if err == nil {
-			err = n.advanceExpiries(ctx, position)
-		}
-		if err == nil {
-			err = n.advanceOverdue(ctx, position)
+			err = n.postWarnings(ctx, position, polledAt.Add(pollInterval))
 		}
 		if err == nil {
 			err = wait.Sleep(ctx, pollInterval-time.Since(polledAt))
 		}
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// postWarnings advances the expiries and the overdue uses once, and again while either has a message to post before nextPollAt.
+func (n *Notifier) postWarnings(ctx context.Context, position *cursor, nextPollAt time.Time) error {
+	for {
+		if err := n.advanceExpiries(ctx, position); err != nil {
+			return err
+		}
+		if err := n.advanceOverdue(ctx, position); err != nil {
+			return err
+		}
+		queuedCount := len(position.expiries.undelivered) + len(position.overdue.skipped) + len(position.overdue.undelivered)
+		if queuedCount == 0 || !time.Now().Before(nextPollAt) {
+			return nil
 		}
 	}
 }

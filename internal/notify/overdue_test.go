@@ -113,3 +113,18 @@ func TestLegalHoldIsNotPostedAsASuspension(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstOfOverdueUsesIsPostedWithinSeconds(t *testing.T) {
+	const useCount = 60
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		installBreakGlassPolicy(council)
+		c, transport := council.Connect(client.Options{}), &receiver{}
+		startNotifier(t, newNotifier(t, council, "auditor-0", transport))
+		for range useCount {
+			useBreakGlass(t, c)
+		}
+		time.Sleep(acknowledgmentTime + 5*time.Second)
+		transport.checkEvents(t, slices.Concat(slices.Repeat([]certificate.Event{certificate.EventBreakGlassUsed}, useCount),
+			slices.Repeat([]certificate.Event{eventBreakGlassOverdue}, useCount))...)
+	})
+}

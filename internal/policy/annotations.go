@@ -78,19 +78,7 @@ type quotaRule struct {
 func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType) error {
 	for _, annotation := range annotations {
 		name, value := string(annotation.Key), string(annotation.Value)
-		isObligation, err := compiled.parseObligation(name, value)
-		if name == passkeysAnnotation && s.rulesVersion >= certificate.Rules5 {
-			isObligation = true
-			compiled.passkeyLimit, err = parsePasskeyLimit(value)
-		}
-		if name == maxDelayAnnotation && s.rulesVersion >= certificate.Rules5 {
-			isObligation = true
-			compiled.maxDelaySeconds, err = parseSeconds(value, maxMaxDelay)
-		}
-		if name == attemptsAnnotation && s.rulesVersion >= certificate.Rules5 {
-			isObligation = true
-			compiled.attempts, err = parseAttempts(value)
-		}
+		isObligation, err := compiled.parseObligation(s.rulesVersion, name, value)
 		switch {
 		case err != nil:
 			return fmt.Errorf("@%s(%.80q): %w", name, value, err)
@@ -131,7 +119,23 @@ func isMisspelledObligation(name string) bool {
 	return slices.ContainsFunc(obligationStems, func(stem string) bool { return isOneEditApart(name, stem) })
 }
 
-func (o *obligations) parseObligation(name, value string) (isObligation bool, err error) {
+// parseObligation sets the field of the annotation name, and reports whether that is an obligation under rules.
+func (o *obligations) parseObligation(rules certificate.RulesVersion, name, value string) (isObligation bool, err error) {
+	switch {
+	case name == passkeysAnnotation && rules >= certificate.Rules5:
+		o.passkeyLimit, err = parsePasskeyLimit(value)
+	case name == maxDelayAnnotation && rules >= certificate.Rules5:
+		o.maxDelaySeconds, err = parseSeconds(value, maxMaxDelay)
+	case name == attemptsAnnotation && rules >= certificate.Rules5:
+		o.attempts, err = parseAttempts(value)
+	default:
+		return o.parseFirstObligation(name, value)
+	}
+	return true, err
+}
+
+// parseFirstObligation is parseObligation for the annotations of every rules version.
+func (o *obligations) parseFirstObligation(name, value string) (isObligation bool, err error) {
 	switch name {
 	case "validity":
 		o.validitySeconds, err = parseSeconds(value, certificate.MaxValidity)

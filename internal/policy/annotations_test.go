@@ -32,3 +32,8 @@ func TestNoteIsNeitherRefusedNorWarnedOf(t *testing.T) {
 	const text = `@note("a") @note_owner("grid") @description("b") forbid (principal, action, resource);`
 	require.Equal(t, "warning count", len(require.Value(Compile(text)).Warnings())+len(require.Value(Compare("", text)).Warnings), 0)
 }
+
+func TestComparisonCallsNoObligationIneffective(t *testing.T) {
+	const text = `@attempts("100") @passkeys("true") @max_delay("15d") @validity("1h") permit (principal, action, resource);`
+	require.Equal(t, "the warnings", strings.Join(require.Value(Compare("", text)).Warnings, "; "), "")
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cedar-policy/cedar-go"
+
+	"github.com/bulwark-council/bulwark/certificate"
 )
 
 // Comparison holds the IDs of the policies in which two texts differ. It comes
@@ -67,7 +69,7 @@ func newStatement(number int, policy *cedar.Policy) statement {
 	parsed := statement{id: getPolicyID(number, policy), canonicalText: string(policy.MarshalCedar())}
 	for _, annotation := range policy.AST().Annotations {
 		name := string(annotation.Key)
-		if isObligation, _ := new(obligations).parseObligation(name, ""); !isObligation && !isDescriptive(name) {
+		if isObligation, _ := new(obligations).parseObligation(certificate.LatestRules, name, ""); !isObligation && !isDescriptive(name) {
 			parsed.warnings = append(parsed.warnings, describeIgnoredAnnotation(parsed.id, name))
 		}
 	}

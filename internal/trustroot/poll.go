@@ -33,6 +33,8 @@ type Answer struct {
 	Next *certificate.Council
 	// IsCurrent reports that the member votes and has just committed a block.
 	IsCurrent bool
+	// Time is the later of the member's wall clock and its council time. It is 0 beside Next, and from early releases.
+	Time certificate.Timestamp
 	// later holds the encoded transitions after Next, unverified.
 	later [][]byte
 }
@@ -40,7 +42,7 @@ type Answer struct {
 // ReadAnswer verifies the first transition of a response to NewRequest(council).
 func ReadAnswer(council *certificate.Council, response *bulwarkv1.GetCouncilResponse) (Answer, error) {
 	if len(response.GetTransitions()) == 0 {
-		return Answer{IsCurrent: IsCurrent(response)}, nil
+		return Answer{IsCurrent: IsCurrent(response), Time: certificate.Timestamp(max(response.GetWallTimeUs(), response.GetCouncilTimeUs()))}, nil
 	}
 	next, err := extendCouncil(council, response.GetTransitions()[0])
 	return Answer{Next: next, later: response.GetTransitions()[1:]}, err

@@ -59,6 +59,9 @@ func TestRowWithoutItsApparentEffectIsRefused(t *testing.T) {
 		"resource,site\ntank/a,x\ntank/A,x\ntank/A/1,x\nbreaker/east,x":          "",
 		shiftHeader + "chief" + strings.Replace(pastShift, "on-call", "duty", 1): "permanently",
 		shiftHeader + "leaver" + pastShift + "chief" + laterShift:                "",
+
+		shiftHeader + strings.ReplaceAll("chief"+pastShift+"bob"+laterShift, "on-call", "duty"):       "",
+		shiftHeader + "chief" + strings.Replace(pastShift, "on-call", "duty", 1) + "bob" + laterShift: "permanently",
 	} {
 		err := require.Value(readRosterText(t, text)).Check(newRegistry())
 		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {

@@ -73,6 +73,8 @@ type Council struct {
 	ExtraCommitDelay atomic.Int64
 	// ClockStep is a time.Duration by which the wall clock has stepped ahead of the members' council time.
 	ClockStep atomic.Int64
+	// WallClockLag is a time.Duration by which the members' wall clocks are behind that of the clients.
+	WallClockLag atomic.Int64
 	// LeaderClockLag is a time.Duration by which block times are behind the council time.
 	LeaderClockLag atomic.Int64
 	// LogLead is a time.Duration by which block times and the council time are ahead of the clocks.

@@ -158,7 +158,7 @@ func (m *Member) GetLoad() admission.Load {
 func (m *Member) GetTimes() replica.Times {
 	wall := certificate.TimestampOf(time.Now())
 	steady := wall.Add(-time.Duration(m.council.ClockStep.Load()))
-	return replica.Times{Wall: wall, Steady: steady, Council: steady.Add(time.Duration(m.council.LogLead.Load())), SteppedAt: certificate.Timestamp(m.council.steppedAt.Load())}
+	return replica.Times{Wall: wall.Add(-time.Duration(m.council.WallClockLag.Load())), Steady: steady, Council: steady.Add(time.Duration(m.council.LogLead.Load())), SteppedAt: certificate.Timestamp(m.council.steppedAt.Load())}
 }
 
 // SuspendHosts lets duration pass on every wall clock, and none in the council's time.

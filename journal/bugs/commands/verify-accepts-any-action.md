@@ -17,5 +17,6 @@ Only the caller knows which action it is about to take, so no check can replace 
 | Require the flags only for a certificate of another principal, or an old one | `verify` has no key, and the wrong approval can be new and one's own. |
 
 `exec` accepts parameters that its command ignores for the same reason: it cannot see which variables a program reads, and refusing every parameter without an `--expect` would stop each script that reads them. `--no-other-parameters` is that refusal.
+Allowing only the parameters whose variable the command line names would still stop scripts that pass a parameter for the policy alone, such as `mode=2` with a command that reads nothing. Outside scripts do that.
 
 **Tests.** `TestVerifyWithoutAnActionAcceptsNoApproval`, an expected failure.
