@@ -18,6 +18,7 @@ type backoff struct {
 	refusedAt, endsAt time.Time
 	// repeatCount counts the refusals of calls that were sent after the first one.
 	repeatCount int
+	hasEnded    bool
 }
 
 func (b *backoff) start(now time.Time) {
@@ -33,10 +34,16 @@ type refusalHistory struct {
 	prunedAt time.Time
 }
 
+// hasRefused reports a refusal of principal within backoffLifetime.
+func (h *refusalHistory) hasRefused(principal string, now time.Time) bool {
+	known := h.backoffs[principal]
+	return known != nil && now.Sub(known.refusedAt) <= backoffLifetime
+}
+
 // findBackoff returns nil unless a backoff of principal is in force.
 func (h *refusalHistory) findBackoff(principal string, now time.Time) *backoff {
-	if pending := h.backoffs[principal]; pending != nil && now.Sub(pending.refusedAt) <= backoffLifetime {
-		return pending
+	if h.hasRefused(principal, now) && !h.backoffs[principal].hasEnded {
+		return h.backoffs[principal]
 	}
 	return nil
 }
@@ -67,6 +74,6 @@ func (h *refusalHistory) recordRefusal(a *Attempt, now time.Time) {
 // endBackoff takes the success of a call that the member has not refused.
 func (h *refusalHistory) endBackoff(a *Attempt) {
 	if pending := h.backoffs[a.call.principal]; pending != nil && a.sentAt.After(pending.refusedAt) {
-		delete(h.backoffs, a.call.principal)
+		pending.hasEnded = true
 	}
 }

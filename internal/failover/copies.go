@@ -156,7 +156,9 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time, isInFirs
 		window = &e.firstCopies
 	}
 	if !window.hasRoom(call.principal, r.getMinCopyCount(e, c.now), c.now) {
-		c.hasReached(call.startedAt.Add(wholePoolAge))
+		if c.hasReached(call.startedAt.Add(wholePoolAge)) && c.mayExceedWindow(call, e) && c.hasTimedOut(call, e) && c.hasReached(notBefore) {
+			e.timedOutCopies.admit(c.sendAttempt(call, e), c.now)
+		}
 		return
 	}
 	isUnreported := isFirstCopy && window == &e.firstCopies && len(call.attempts) == 1 && !call.wasShed() && r.allowsUnreportedCopy(e, c.now)
@@ -170,6 +172,13 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time, isInFirs
 		r.suspect(call.attempts[0].endpoint, c.now)
 	}
 	window.admit(c.sendAttempt(call, e), c.now)
+}
+
+// mayExceedWindow lets the calls of a gateway meet their timeout, which a window that doubles from maxInitialCopyCount would miss.
+// It excludes a flood that e refuses, and a client that is cut off from the quorum, whose backlog no copy serves.
+func (c *copier) mayExceedWindow(call *Call, e *Endpoint) bool {
+	return call.startedAt.Sub(c.router.servedSentAt) < waitBound && !e.hasRefused(call.principal, c.now) &&
+		e.timedOutCopies.hasRoom(call.principal, maxTimedOutCopyCount, c.now)
 }
 
 // getCopyTimeout returns the age at which e gets a call whoever else holds it. On a slow council that is the last age at which a copy meets waitBound.

@@ -9,6 +9,8 @@ const (
 	// Before any copy has succeeded, a member may hold those of the calls that start within minCopyAge or twice its delay, within these limits.
 	minCopyCount        = 8
 	maxInitialCopyCount = 64
+	// maxTimedOutCopyCount further copies may go at their timeout. That covers a third of an incident's calls at a delay of 350 ms.
+	maxTimedOutCopyCount = 512
 	// Retries may lengthen the council's queue up to queuedLatencyFactor times its lowest recent latency, within these limits.
 	minTargetLatency    = 150 * time.Millisecond
 	maxTargetLatency    = 500 * time.Millisecond

@@ -132,7 +132,8 @@ type Endpoint struct {
 	refusalHistory
 	// copies are of late submissions, retries of those that are refused for overload, and repeats of calls that the member has answered.
 	// firstCopies, before wholePoolAge, leave room for the calls that are nearer to their bound.
-	firstCopies, copies, retries, repeats copyWindow
+	// timedOutCopies has a fixed size, and takes the calls that have waited for copies until their timeout.
+	firstCopies, copies, timedOutCopies, retries, repeats copyWindow
 	history
 	liveness
 }

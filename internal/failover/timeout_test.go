@@ -55,6 +55,19 @@ func TestCallReachesTheHonestMemberByItsTimeout(t *testing.T) {
 	}
 }
 
+func TestCallsOfAGatewayReachTheHonestMemberByTheirTimeout(t *testing.T) {
+	const callCount = 500
+	c, honest := newPoolClient(t)
+	served := c.startSubmission("engineer")
+	c.RecordAnswer(c.ReceiveAnswer(served.attempts[0].endpoint.stream, served.tag, c.now), Answer{}, c.now)
+	c.FinishCall(served, c.now)
+	for range callCount {
+		c.startSubmission("engineer")
+	}
+	c.runFor(maxCopyTimeout + stepMargin)
+	require.Equal(t, "submissions at the honest member", honest.submissionCount, callCount)
+}
+
 // The honest member refuses the call twice, and the others withhold it.
 func TestRefusedCallReturnsToItsMemberAfterABackoff(t *testing.T) {
 	c, honest := newPoolClient(t)
@@ -87,6 +100,25 @@ func TestRefusedFloodCostsEachMemberOneCopyASecond(t *testing.T) {
 	earlierCount := last.submissionCount
 	c.runWithRefusals(seconds*time.Second, c.members, 0)
 	require.Equal(t, "submissions at one member", last.submissionCount-earlierCount, seconds)
+}
+
+func TestSuccessOfARefusedFloodReleasesOneWindowOfCopies(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	last := c.members[1]
+	for range 1000 {
+		c.startSubmission("flood")
+	}
+	c.runWithRefusals(2*maxCopyTimeout, c.members, 0)
+	for last.stream.unanswered.first == nil {
+		c.runFor(time.Millisecond)
+	}
+	served := c.ReceiveAnswer(last.stream, last.stream.unanswered.first.call.tag, c.now)
+	c.RecordAnswer(served, Answer{}, c.now)
+	c.FinishCall(served.call, c.now)
+	c.runFor(timelyLatency)
+	if count := last.stream.unanswered.length; count < minCopyCount || count > maxInitialCopyCount {
+		t.Errorf("the member holds %d copies, expected %d to %d", count, minCopyCount, maxInitialCopyCount)
+	}
 }
 
 // startOverload returns once every member has reported an overload, and has refused what it got of one call.
