@@ -19,6 +19,8 @@ const (
 	waitBound = 1200 * time.Millisecond
 	// maxCopyTimeout is the age by which a call has gone to the whole pool. It leaves the council half of waitBound.
 	maxCopyTimeout = waitBound / 2
+	// overloadHoldTime keeps that timer stopped between the reports of a lasting overload, whose flag comes and goes.
+	overloadHoldTime = time.Second
 	// unreportedCopyInterval separates the first copies that go without a report, which saves a client with few calls the wait for one.
 	unreportedCopyInterval = 6 * time.Second
 	// urgentCopyAge replaces maxCopyTimeout for an urgent request, also in an overload.
@@ -175,10 +177,10 @@ func (c *copier) sendCopy(call *Call, e *Endpoint, notBefore time.Time, isInFirs
 }
 
 // mayExceedWindow lets the calls of a gateway meet their timeout, which a window that doubles from maxInitialCopyCount would miss.
-// It excludes a flood that e refuses, and a client that is cut off from the quorum, whose backlog no copy serves.
+// It excludes a flood that e refuses, a recent overload of e, and a client that is cut off from the quorum, whose backlog no copy serves.
 func (c *copier) mayExceedWindow(call *Call, e *Endpoint) bool {
 	return call.startedAt.Sub(c.router.servedSentAt) < waitBound && !e.hasRefused(call.principal, c.now) &&
-		e.timedOutCopies.hasRoom(call.principal, maxTimedOutCopyCount, c.now)
+		c.now.Sub(e.overloadedAt) >= scoreMemory && e.timedOutCopies.hasRoom(call.principal, maxTimedOutCopyCount, c.now)
 }
 
 // getCopyTimeout returns the age at which e gets a call whoever else holds it. On a slow council that is the last age at which a copy meets waitBound.
@@ -197,7 +199,7 @@ func (c *copier) hasTimedOut(call *Call, e *Endpoint) bool {
 	if p.isCongested() || r.getExpectedDelay(e, c.now) >= waitBound {
 		return false
 	}
-	startedAt := selectLaterTime(call.startedAt, selectLaterTime(p.stallEndedAt, e.overloadedAt))
+	startedAt := selectLaterTime(call.startedAt, selectLaterTime(p.stallEndedAt, e.overloadedAt.Add(overloadHoldTime)))
 	timeoutAt := startedAt.Add(r.getCopyTimeout(e, c.now) + r.GetOwnDelay())
 	if !p.receivedAt.IsZero() && p.observedAt.Before(timeoutAt.Add(-wholePoolAge)) {
 		c.wakeAt(r.queryLoad(e, timeoutAt.Add(-r.getRoundTrip(e.member.Site)-minTolerance), c.now))

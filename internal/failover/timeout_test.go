@@ -68,6 +68,17 @@ func TestCallsOfAGatewayReachTheHonestMemberByTheirTimeout(t *testing.T) {
 	require.Equal(t, "submissions at the honest member", honest.submissionCount, callCount)
 }
 
+func TestGapInTheReportsOfAnOverloadCausesNoTimeout(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	m := c.members[1]
+	c.ReceiveMessage(m.stream, &bulwarkv1.LoadReport{IsOverloaded: true}, c.now)
+	m.loadReport = &bulwarkv1.LoadReport{DelayMs: 1000}
+	c.ReceiveMessage(m.stream, m.loadReport, c.now)
+	c.startSubmission("engineer")
+	c.runFor(time.Second)
+	require.Equal(t, "copies within the delay", m.submissionCount, 0)
+}
+
 // The honest member refuses the call twice, and the others withhold it.
 func TestRefusedCallReturnsToItsMemberAfterABackoff(t *testing.T) {
 	c, honest := newPoolClient(t)
