@@ -102,6 +102,8 @@ type cursor struct {
 	// Root is the root of the log before Next.
 	Root certificate.Hash `json:"root"`
 	export.Progress
+	// StartHeight is where the source's log started at the first run.
+	StartHeight uint64 `json:"start_height,omitzero"`
 	// RecordVersion is the RecordVersion with which an export began, or 0 for version 1.
 	RecordVersion int `json:"record_version,omitzero"`
 	// IsWriting means that standard output may have received entries after Next.
@@ -116,6 +118,11 @@ func (c *cursor) advance(last *certificate.Header, entryCount uint64) {
 // findRemainder returns the bounds of the selected blocks that progress has not passed.
 func (r *Reader) findRemainder(ctx context.Context, tip *certificate.Header, selection logrecord.Range, progress *cursor) (start, end position, err error) {
 	if progress.Next.Height == 0 {
+		retained, err := r.findStart(ctx, tip)
+		if err != nil {
+			return start, end, err
+		}
+		progress.StartHeight = retained.Height
 		return r.findBounds(ctx, tip, selection)
 	}
 	if progress.Next.Height > tip.Height+1 {

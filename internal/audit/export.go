@@ -196,6 +196,9 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 		return false, err
 	}
 	e.coverage = e.reader.checkCoverage(ctx, tip, e.Filter.Range)
+	if err := e.reader.limitCoverage(ctx, tip, &e.coverage, e.cursor.StartHeight, e.Filter.Range); err != nil {
+		return false, err
+	}
 	columnCount := e.countColumns()
 	mode := newReadMode(&e.Filter)
 	return e.Filter.IsEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []logrecord.Record, next *chunk) func() error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
@@ -34,6 +35,8 @@ type heldRuns struct {
 	// starts maps the certificate.Header at the end of each run to its logStart.
 	starts  sync.Map
 	warning sync.Once
+	// outputStart caches the result of limitCoverage.
+	outputStart atomic.Pointer[logStart]
 
 	// mutex serializes the verifications, and guards byHeights, in which a failed one is nil.
 	mutex     sync.Mutex
@@ -194,4 +197,27 @@ func (r *Reader) checkHeldRuns(ctx context.Context, tip *certificate.Header, sel
 	runs, err := r.listHeldRuns(ctx, tip, selection)
 	r.warnOfHeldRuns(runs)
 	return err
+}
+
+// limitCoverage makes coverage that of an output which was begun when the log started at outputHeight. It warns if a hold
+// has brought back earlier entries of selection since, because the output only grows at its end.
+func (r *Reader) limitCoverage(ctx context.Context, tip *certificate.Header, coverage *Coverage, outputHeight uint64, selection logrecord.Range) error {
+	retained, err := r.findStart(ctx, tip)
+	if err != nil || outputHeight <= retained.Height || outputHeight > tip.Height {
+		return err
+	}
+	start := r.held.outputStart.Load()
+	if start == nil || start.Height != outputHeight {
+		found, err := r.readStart(ctx, tip, outputHeight, false)
+		if err != nil {
+			return err
+		}
+		start = &found
+		r.held.outputStart.Store(start)
+		if selection.IsStartedBy(start.LogSize, start.firstTime) {
+			r.config.OnWarning(fmt.Errorf("this output starts at index %d, and lacks the entries from index %d on that the source has now; start a new one to get them", start.LogSize, retained.LogSize))
+		}
+	}
+	coverage.RetainedFromIndex, coverage.RetainedSince = start.LogSize, start.firstTime.Time()
+	return nil
 }

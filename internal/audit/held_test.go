@@ -166,3 +166,42 @@ func TestOneMemberNeitherHidesNorInventsHeldSegments(t *testing.T) {
 		h.checkSearch(t, newHistoryReader(t, h.History, Config{}, liar, honest, honest, honest))
 	}
 }
+
+func TestResumedOutputSaysThatItLacksReturnedEntries(t *testing.T) {
+	t.Parallel()
+	h := newHeldHistory(t, false, 0)
+	startIndex, honest := h.Source.Store.GetStart().LogSize, h.newHandler(t)
+	beforeReturn := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { honest.ServeHTTP(headerReplacer{w, ""}, r) })
+	directory := t.TempDir()
+	for name, run := range map[string]func(*Reader) Coverage{
+		"export": func(reader *Reader) Coverage {
+			options := ExportOptions{Format: export.FormatJSONLines, OutputPath: filepath.Join(directory, "out"), CursorPath: filepath.Join(directory, "out.cursor")}
+			return require.Value(reader.Export(t.Context(), options)).Coverage
+		},
+		"mirror": func(reader *Reader) Coverage {
+			return require.Value(updateMirror(t.Context(), reader, filepath.Join(directory, "mirror"), nil)).Coverage
+		},
+		"replay": func(reader *Reader) Coverage {
+			return require.Value(reader.Replay(t.Context(), ReplayOptions{CursorPath: filepath.Join(directory, "replay.cursor")})).Coverage
+		},
+	} {
+		for _, handler := range []http.Handler{beforeReturn, honest} {
+			warnings := new(warningList)
+			coverage := run(newHistoryReader(t, h.History, Config{OnWarning: warnings.add}, handler, handler, handler, handler))
+			require.Equal(t, "the first index of the "+name, coverage.RetainedFromIndex, startIndex)
+			require.Equal(t, "whether the "+name+" warns", strings.Contains(warnings.text, fmt.Sprint("starts at index ", startIndex)), true)
+		}
+	}
+}
+
+func TestFullReplayNamesTheHeldEntriesThatHaveNoState(t *testing.T) {
+	t.Parallel()
+	h, warnings := newHeldHistory(t, false, 0), new(warningList)
+	handler := routeByPath("snapshot", serveSnapshotsFrom(h.newHandler(t), h.Source.Store.GetStart().LogSize), h.newHandler(t))
+	reader := newHistoryReader(t, h.History, Config{OnWarning: warnings.add}, handler, handler, handler, handler)
+	require.Value(reader.Replay(t.Context(), ReplayOptions{Full: true}))
+	expected := fmt.Sprint("omits the retained entries from index ", h.held[1].Start.LogSize)
+	require.Equal(t, "whether a warning has "+expected, strings.Contains(warnings.text, expected), true)
+	_, err := reader.Replay(t.Context(), ReplayOptions{Full: true, Range: logrecord.Range{FromIndex: h.held[2].Start.LogSize, ToIndex: h.held[3].Start.LogSize}})
+	require.Equal(t, "whether the error names the missing state", err != nil && strings.Contains(err.Error(), "which a full replay of the range needs"), true)
+}

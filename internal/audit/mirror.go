@@ -162,6 +162,9 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 		gapErr = cmp.Or(gapErr, err)
 	}
 	coverage := r.checkCoverage(ctx, &tip.Header, logrecord.Range{})
+	if err := r.limitCoverage(ctx, &tip.Header, &coverage, m.manifest.StartHeight, logrecord.Range{}); deferUnreadable(err) != nil {
+		return nil, err
+	}
 	m.manifest.DateTail(&tip.Header, coverage.committedAt)
 	m.manifest.Tail, err = m.writer.Sync()
 	if err != nil {

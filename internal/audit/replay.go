@@ -116,7 +116,7 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		EntriesPerSecond: uint64(float64(progress.EntryCount-resumedCount) / max(time.Since(startedAt), time.Microsecond).Seconds()),
 	}
 	if options.Shard.Count == 0 {
-		return result, nil
+		return result, r.limitCoverage(ctx, tip, &result.Coverage, progress.StartHeight, options.Range)
 	}
 	if last != nil {
 		report.LastHeader = codec.Encode(certificate.HeaderSize, last.Write)
@@ -151,8 +151,10 @@ func (r *Reader) findReplayBounds(ctx context.Context, tip *certificate.Header, 
 		}
 	}
 	switch isEmpty := !hasBlocksBetween(start, end); {
-	case isEmpty && retained.Height > 0 && options.Range.IsEndedBy(start.LogSize, retained.firstTime):
+	case isEmpty && retained.Height > 0 && options.Range.IsEndedBy(retained.LogSize, retained.firstTime):
 		return start, end, retained.newDeletedError("the range")
+	case isEmpty && options.Full && retained.Height > 0 && options.Range.IsEndedBy(start.LogSize, retained.firstTime):
+		return start, end, fmt.Errorf("the state before index %d, which a full replay of the range needs: %w; without --full its hashes are verified", start.LogSize, ErrDeleted)
 	case isEmpty:
 		return start, end, fmt.Errorf("the range selects nothing in a log of %d entries", tip.LogSize)
 	case options.Shard.Count == 0:
@@ -166,6 +168,10 @@ func (r *Reader) skipToBase(ctx context.Context, tip *certificate.Header, retain
 	base, err := r.findBase(ctx, tip, retained)
 	if err != nil || base.LogSize < start.LogSize {
 		return start, err
+	}
+	if !r.isInFirstSegment(base, retained) {
+		r.config.OnWarning(fmt.Errorf("no source has a state before index %d, so this full replay omits the retained entries from index %d up to it; without --full their hashes are verified",
+			base.LogSize, start.LogSize))
 	}
 	return r.searchBlocks(ctx, tip, start.Height, func(block *certificate.Block) bool { return block.LogSize > base.LogSize })
 }

@@ -182,15 +182,20 @@ func (r *Reader) findSnapshot(ctx context.Context, tip *certificate.Header, quer
 // findBase returns the first snapshot of a log that starts after the genesis. No entry before it can be decided again, so it must have expired.
 func (r *Reader) findBase(ctx context.Context, tip *certificate.Header, start logStart) (*verifiedSnapshot, error) {
 	hasExpired := func(snapshot *verifiedSnapshot) bool { return snapshot.Time <= start.expiryTime }
-	// A member keeps no segment before the one that its base needs. With a later snapshot, one member could shorten a full replay.
-	isInFirstSegment := func(snapshot *verifiedSnapshot) bool {
-		return hasExpired(snapshot) && snapshot.FirstNeededIndex < start.LogSize+1<<r.layout.SegmentBits
+	// With a later snapshot, one member could shorten a full replay.
+	isGood := func(snapshot *verifiedSnapshot) bool {
+		return hasExpired(snapshot) && r.isInFirstSegment(snapshot, start)
 	}
-	base, err := r.findSnapshot(ctx, tip, snapshotQuery{index: start.LogSize, isForward: true, minHeight: start.Height, minIndex: start.LogSize}, isInFirstSegment)
+	base, err := r.findSnapshot(ctx, tip, snapshotQuery{index: start.LogSize, isForward: true, minHeight: start.Height, minIndex: start.LogSize}, isGood)
 	if errors.Is(err, errNoSnapshot) || err == nil && !hasExpired(base) {
 		return nil, fmt.Errorf("%w: no source has the state at the start of the retained log, at index %d", ErrNoSource, start.LogSize)
 	}
 	return base, err
+}
+
+// isInFirstSegment holds for a member's base, since it keeps no segment before the one that its base needs unless that is held.
+func (r *Reader) isInFirstSegment(snapshot *verifiedSnapshot, start logStart) bool {
+	return snapshot.FirstNeededIndex < start.LogSize+1<<r.layout.SegmentBits
 }
 
 // findSnapshotBefore returns a recent snapshot that one of the first logSize entries certifies, or nil for the genesis.

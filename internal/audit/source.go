@@ -111,7 +111,7 @@ func (s *Source) refresh() error {
 	}
 	next.SetArchive(s.archive, next.council.VerifyQC)
 	next.startHeight = s.findStartHeight(next)
-	next.held = next.ListRangesBefore(next.startHeight)
+	next.held = next.ListRangesBefore(next.startHeight, s.path)
 	next.getSnapshots = sync.OnceValue(func() logstore.KeptSnapshots { return next.listSnapshots(s.path) })
 	if err := next.selectTip(); err != nil {
 		next.Close()

@@ -56,7 +56,7 @@ func (l *Ledger) PutKeptSnapshot(snapshot *SnapshotFile) error {
 }
 
 func (l *Ledger) putKeptSnapshot(kept logstore.KeptSnapshot, header state.SnapshotHeader, write func(io.Writer) error) error {
-	if header.FirstNeededIndex < l.Store.GetMinIndex() {
+	if header.FirstNeededIndex < l.Store.FindFirstKeptIndex() {
 		return nil
 	}
 	if _, err := l.Sync(); err != nil { // the digest entry must be durable first
@@ -67,7 +67,7 @@ func (l *Ledger) putKeptSnapshot(kept logstore.KeptSnapshot, header state.Snapsh
 
 // NeedsKeptSnapshot reports whether a peer's snapshot fills an interval, or is a later base than this ledger has.
 func (l *Ledger) NeedsKeptSnapshot(candidate logstore.KeptSnapshot) bool {
-	if candidate.DigestIndex >= l.Store.Tip().Header.LogSize || candidate.DigestIndex < l.Store.GetMinIndex() {
+	if candidate.DigestIndex >= l.Store.Tip().Header.LogSize || candidate.DigestIndex < l.Store.FindFirstKeptIndex() {
 		return false
 	}
 	if l.Store.NeedsSnapshot(candidate) {

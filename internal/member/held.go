@@ -42,5 +42,9 @@ func (f *heldFetcher) runPass() error {
 }
 
 func (m *member) fetchHeldSegments(ctx context.Context) error {
-	return m.newSyncClient(statesync.ComputeBackfillRate(0)).FetchHeld(ctx)
+	config := m.newSyncConfig(statesync.ComputeBackfillRate(0))
+	if m.archiver != nil {
+		config.ReadArchivedSnapshot = m.archiver.ReadLastSnapshot
+	}
+	return statesync.NewClient(config).FetchHeld(ctx)
 }

@@ -108,7 +108,7 @@ func isObjectUnusable(err error) bool {
 // CountUnarchived returns the number of sealed segments that have not been seen
 // in the archive. It is safe for concurrent use, and current during a pass.
 func (a *Archiver) CountUnarchived() int {
-	return max(len(a.store.ListSealed())-int(a.archivedCount.Load()), 0)
+	return max(len(a.store.ListSealedExceptLost())-int(a.archivedCount.Load()), 0)
 }
 
 func (a *Archiver) setArchived(segment segment.SegmentRange, isArchived bool) {
@@ -124,7 +124,7 @@ func (a *Archiver) setArchived(segment segment.SegmentRange, isArchived bool) {
 // often come first, so none blocks the others. The error includes the damage that reads have found.
 func (a *Archiver) Synchronize(ctx context.Context) error {
 	a.forgetDeletedSegments()
-	sealed, expired, failures := a.store.ListSealed(), a.listExpired(), a.takeDamageReports()
+	sealed, expired, failures := a.store.ListSealedExceptLost(), a.listExpired(), a.takeDamageReports()
 	defer func() { a.isEvictionBlocked.Store(len(expired) > 0) }()
 	if err := cmp.Or(a.archive.credentials.refresh(ctx), a.checkLocalObjects(ctx, sealed), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
 		return errors.Join(append(failures, err)...)

@@ -36,7 +36,7 @@ func (a *Archiver) CheckReachability(ctx context.Context) (err error) {
 			a.listing.isComplete.Store(false)
 		}
 	}()
-	sealed := a.store.ListSealed()
+	sealed := a.store.ListSealedExceptLost()
 	evicted := selectSegments(sealed, isEvicted)
 	if len(evicted) == 0 {
 		return nil

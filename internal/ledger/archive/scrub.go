@@ -28,7 +28,7 @@ type scrubRetry struct {
 // peers, after which Synchronize replaces the object. Scrub and Synchronize must
 // not run concurrently.
 func (a *Archiver) Scrub(ctx context.Context, now time.Time) error {
-	segments := slices.DeleteFunc(slices.Clone(a.store.ListSealed()), func(segment logstore.SealedSegment) bool {
+	segments := slices.DeleteFunc(slices.Clone(a.store.ListSealedExceptLost()), func(segment logstore.SealedSegment) bool {
 		return !segment.IsEvicted && !a.archived[segment.Start.BlockCount]
 	})
 	if len(segments) == 0 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
@@ -65,6 +66,11 @@ func (a *Archive) ReadSnapshot(ctx context.Context, firstIndex, endIndex uint64,
 	defer body.Close()
 	data, err = io.ReadAll(io.LimitReader(body, maxSize))
 	return selected.DigestIndex, data, err
+}
+
+// ReadLastSnapshot is Archive.ReadSnapshot for the last one in the range. It is safe for concurrent use.
+func (a *Archiver) ReadLastSnapshot(ctx context.Context, firstIndex, endIndex uint64) (digestIndex uint64, data []byte, err error) {
+	return a.archive.ReadSnapshot(ctx, firstIndex, endIndex, true, codec.MaxStateSize)
 }
 
 // UploadSnapshots uploads the store's kept snapshots that the archive lacks, so that a copy of the archive can be

@@ -44,17 +44,25 @@ func (s *Store) loadDamage() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Warn("cannot read the list of damaged segments; the scrub will find them again", "error", err)
 	}
-	s.storedDamage = make(map[uint64]damage)
-	for line := range strings.Lines(string(data)) {
-		var firstHeight uint64
-		var stored damage
-		if _, err := fmt.Sscanf(line, damageLineFormat, &firstHeight, &stored.isInArchive, &stored.height); err != nil {
-			continue
-		}
-		s.storedDamage[firstHeight] = stored
+	s.storedDamage = parseDamage(data)
+	for _, firstHeight := range slices.Sorted(maps.Keys(s.storedDamage)) {
+		stored := s.storedDamage[firstHeight]
 		segmentRange, found := s.view.Load().findWritten(segment.NewHeightTarget(firstHeight))
 		if found && segmentRange.Start.BlockCount == firstHeight && (!stored.isInArchive || segment.NewHeightTarget(stored.height).IsWithin(segmentRange.Start, segmentRange.End)) {
 			s.recordDamage(segmentRange, stored, errors.New("the damage was found before the last restart"))
 		}
 	}
+}
+
+// parseDamage skips a malformed line.
+func parseDamage(data []byte) map[uint64]damage {
+	byFirstHeight := make(map[uint64]damage)
+	for line := range strings.Lines(string(data)) {
+		var firstHeight uint64
+		var stored damage
+		if _, err := fmt.Sscanf(line, damageLineFormat, &firstHeight, &stored.isInArchive, &stored.height); err == nil {
+			byFirstHeight[firstHeight] = stored
+		}
+	}
+	return byFirstHeight
 }

@@ -198,7 +198,7 @@ func (s *Store) advanceStart(ctx context.Context, source EdgeSource) (isMoved bo
 		return false, nil
 	}
 	adjacent := current.listAdjacentSegments(start, first.Start)
-	hasGap := len(adjacent) == 0 || adjacent[len(adjacent)-1].End != first.Start
+	hasGap := len(adjacent) == 0 || adjacent[len(adjacent)-1].End != first.Start || slices.ContainsFunc(adjacent, s.isLost)
 	targets := []segment.Position{first.Start}
 	if len(adjacent) > deletionStepCount && s.CanDelete(first.Start.Time) {
 		// The last target is the fallback, since a peer has only the edge of its own start.

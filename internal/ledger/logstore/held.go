@@ -2,10 +2,12 @@ package logstore
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"sort"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
@@ -81,9 +83,14 @@ func (s *Store) ListHeldRanges(startHeight uint64) []segment.HeightRange {
 	})
 }
 
-// ListRangesBefore returns the runs of segments before startHeight.
-func (c *Copy) ListRangesBefore(startHeight uint64) []segment.HeightRange {
-	return c.store.listRangesBefore(startHeight, func(SealedSegment) bool { return true })
+// ListRangesBefore returns the runs of segments before startHeight, without those that the member in directory has found damaged.
+func (c *Copy) ListRangesBefore(startHeight uint64, directory string) []segment.HeightRange {
+	data, _ := disk.ReadFile(disk.OS{}, filepath.Join(directory, knownDamageName)) // without it, a read finds the damage
+	damaged := parseDamage(data)
+	return c.store.listRangesBefore(startHeight, func(sealed SealedSegment) bool {
+		_, isDamaged := damaged[sealed.Start.BlockCount]
+		return !isDamaged
+	})
 }
 
 func (s *Store) listRangesBefore(endHeight uint64, isSelected func(SealedSegment) bool) (ranges []segment.HeightRange) {
@@ -99,4 +106,38 @@ func (s *Store) listRangesBefore(endHeight uint64, isSelected func(SealedSegment
 		}
 	}
 	return ranges
+}
+
+// FindFirstKeptIndex is GetMinIndex, or the first entry of the held segments that adjoin the start, if the minimum index is in its segment.
+func (s *Store) FindFirstKeptIndex() uint64 {
+	current := s.view.Load()
+	start := current.start.edge.Start
+	if first, found := current.findWritten(segment.NewIndexTarget(current.start.minIndex)); !found || first.Start != start {
+		return current.start.minIndex
+	}
+	held := s.ListHeldRanges(start.BlockCount)
+	if len(held) == 0 || held[len(held)-1].End != start.BlockCount {
+		return current.start.minIndex
+	}
+	first, found := current.findSealed(segment.NewHeightTarget(held[len(held)-1].Start))
+	if !found {
+		return current.start.minIndex
+	}
+	return first.Start.LogSize
+}
+
+// ListSealedExceptLost is ListSealed without the lost segments before the start. Those are held gaps, which may exist nowhere.
+func (s *Store) ListSealedExceptLost() []SealedSegment {
+	sealed, start := s.ListSealed(), s.GetStart()
+	if len(sealed) == 0 || sealed[0].End.BlockCount > start.BlockCount {
+		return sealed
+	}
+	return slices.DeleteFunc(slices.Clone(sealed), func(candidate SealedSegment) bool {
+		return candidate.End.BlockCount <= start.BlockCount && s.isLost(candidate)
+	})
+}
+
+// isLost reports an evicted segment whose object is known to be gone or damaged.
+func (s *Store) isLost(sealed SealedSegment) bool {
+	return sealed.IsEvicted && s.isDamaged(sealed.SegmentRange)
 }

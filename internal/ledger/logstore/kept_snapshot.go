@@ -125,7 +125,7 @@ func (s *Store) NeedsSnapshot(candidate KeptSnapshot) bool {
 		byIndex, byTime := CountSnapshotIntervals(s.layout, other, candidate)
 		return byIndex == 0 && byTime == 0
 	}
-	return candidate.DigestIndex >= current.start.minIndex && !slices.ContainsFunc(slices.Concat(before[max(len(before), 1)-1:], rest[:min(len(rest), 1)]), sharesInterval)
+	return candidate.DigestIndex >= s.FindFirstKeptIndex() && !slices.ContainsFunc(slices.Concat(before[max(len(before), 1)-1:], rest[:min(len(rest), 1)]), sharesInterval)
 }
 
 // PutSnapshot durably stores the encoded state that write produces, which the caller has verified against the entry at kept.DigestIndex.

@@ -33,6 +33,8 @@ type Config struct {
 	Ledger *ledger.Ledger
 	// OpenStream connects to a peer's Server.
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
+	// ReadArchivedSnapshot, if set, returns unverified the archive's last snapshot whose digest index is in [firstIndex, endIndex), or segment.ErrUnavailable.
+	ReadArchivedSnapshot func(ctx context.Context, firstIndex, endIndex uint64) (digestIndex uint64, data []byte, err error)
 	// OpenRemovedMemberStream, if set, connects to the Server of a retiring member.
 	OpenRemovedMemberStream func(ctx context.Context, to certificate.Member) (net.Conn, error)
 	// HasOffered, if set, reports whether OpenRemovedMemberStream reaches the machine with a transport key without its address.

@@ -7,14 +7,19 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
-// maxHeldGapCount bounds the held gaps about which one pass asks one source, since most may exist nowhere.
-const maxHeldGapCount = 8
+const (
+	// maxHeldGapCount bounds the held gaps about which one pass asks one source, since most may exist nowhere.
+	maxHeldGapCount = 8
+	// archivedSnapshotTimeout bounds the time for which a stalled archive delays the search among the peers.
+	archivedSnapshotTimeout = 2 * time.Minute
+)
 
 var errPostponed = fmt.Errorf("the held segments await a repair or free disk space: %w", segment.ErrUnavailable)
 
@@ -36,6 +41,9 @@ func (c *Client) FetchHeld(ctx context.Context) error {
 		if _, err := c.restoreHeldGaps(ctx, restore, nil); err != nil {
 			return err
 		}
+		if err := c.fetchArchivedSnapshots(ctx); err != nil { // the next pass asks again
+			c.config.Logger.Debug("cannot fetch the snapshots of the held segments from the archive", "error", err)
+		}
 	}
 	if !HasHeldPrefix(c.ledger) {
 		return nil
@@ -46,6 +54,38 @@ func (c *Client) FetchHeld(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// fetchArchivedSnapshots keeps the archive's snapshots that precede the ledger's first, and from which its held segments can be replayed.
+func (c *Client) fetchArchivedSnapshots(ctx context.Context) error {
+	store := c.ledger.Store
+	kept := store.ListSnapshots()
+	if c.config.ReadArchivedSnapshot == nil || len(kept) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, archivedSnapshotTimeout)
+	defer cancel()
+	// The newest come first, so that a failure leaves the rest before the ledger's first.
+	for endIndex := kept[0].DigestIndex; ; {
+		digestIndex, data, err := c.config.ReadArchivedSnapshot(ctx, store.FindFirstKeptIndex(), endIndex)
+		if errors.Is(err, segment.ErrUnavailable) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		entries, err := store.ReadEntries(digestIndex, digestIndex+1)
+		if err != nil {
+			return err
+		}
+		snapshot := &ledger.SnapshotFile{DigestIndex: digestIndex, Data: data}
+		if _, err := snapshot.Verify(entries[0]); err != nil {
+			c.config.Logger.Warn("an archived snapshot is not the one that the log certifies", "digest_index", digestIndex, "error", err)
+		} else if err := c.ledger.PutKeptSnapshot(snapshot); err != nil {
+			return err
+		}
+		endIndex = digestIndex
+	}
 }
 
 // HasHeldPrefix reports whether a source could supply local with a held segment, or with the Merkle nodes by which its start moves back.

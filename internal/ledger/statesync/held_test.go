@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -233,4 +234,50 @@ func TestCrashAtEveryStepOfAFetchOfHeldEntriesLeavesNoGap(t *testing.T) {
 		f.CheckEntries(local)
 		require.Equal(t, "the start", local.Store.GetStart().LogSize, 0)
 	}
+}
+
+// An earlier deletion has taken the hash tiles of the archive's first segment, so that one stays before the start.
+func TestMemberFetchesTheSnapshotsOfHeldSegmentsFromTheArchive(t *testing.T) {
+	t.Parallel()
+	f, ctx := newHeldFixture(t, ledgertest.NewHistory(t, 4), placeHold), newTestContext(t)
+	archived := f.keeper.Store
+	first := archived.ListSealed()[3]
+	archived.SetDeletionLimit(func() certificate.Timestamp { return first.Start.Time })
+	require.NoError(t, errors.Join(archived.SetMinIndex(first.Start.LogSize), archived.DeleteExpired(ctx, archived.NewReader(ctx, nil).ReadEdgeHashes)))
+	f.Source.Store.SetArchive(archived, f.Source.VerifyLinkedQC)
+	client := newNetwork(t, f.Source).newClient(f.Source)
+	client.config.ReadArchivedSnapshot = func(_ context.Context, firstIndex, endIndex uint64) (uint64, []byte, error) {
+		before, _ := archived.ListSnapshots().Split(endIndex)
+		if len(before) == 0 || before[len(before)-1].DigestIndex < firstIndex {
+			return 0, nil, segment.ErrUnavailable
+		}
+		data, err := archived.ReadSnapshot(before[len(before)-1])
+		return before[len(before)-1].DigestIndex, data, err
+	}
+	require.NoError(t, client.FetchHeld(ctx))
+	require.Equal(t, "the first segment", f.Source.Store.ListSealed()[0], first)
+	require.Equal(t, "whether the start follows it", f.Source.Store.GetStart().LogSize > first.Start.LogSize, true)
+	_, candidates := archived.ListSnapshots().Split(first.Start.LogSize)
+	baseIndex := slices.IndexFunc(candidates, func(kept logstore.KeptSnapshot) bool {
+		return require.Value(state.ParseSnapshotHeader(require.Value(archived.ReadSnapshot(kept)))).FirstNeededIndex >= first.Start.LogSize
+	})
+	require.Equal(t, "the first snapshot", f.Source.Store.ListSnapshots()[0], candidates[baseIndex])
+}
+
+// The keeper has evicted a segment that the others have deleted, together with its object.
+func TestStartPassesAnEvictedSegmentThatIsLostUnderAHold(t *testing.T) {
+	t.Parallel()
+	f, ctx := newHeldFixture(t, ledgertest.NewHistory(t, 4), placeHold), newTestContext(t)
+	store, archive := f.keeper.Store, f.OpenLedger(f.keeperDisk.Clone(3), ledgertest.NoSnapshotLag).Store
+	lost, sealedCount := store.ListSealed()[2].SegmentRange, len(store.ListSealed())
+	store.SetArchive(archive, f.keeper.VerifyLinkedQC)
+	require.NoError(t, store.Evict(ctx, lost, ledgertest.NewArchivedCopy(archive)))
+	store.ReportDamagedCopy(lost, lost.Start.BlockCount, segment.ErrUnavailable)
+	require.NoError(t, newNetwork(t, f.Source).newClient(f.keeper).DeleteExpired(ctx))
+	start := f.Source.Store.GetStart()
+	require.Equal(t, "the start", store.GetStart(), start)
+	require.Equal(t, "the number of segments", len(store.ListSealed()), sealedCount)
+	require.Equal(t, "the number that the archive must have", len(store.ListSealedExceptLost()), sealedCount-1)
+	require.Equal(t, "the held ranges", segment.FormatHeightRanges(store.ListHeldRanges(start.BlockCount)),
+		segment.FormatHeightRanges([]segment.HeightRange{{End: lost.Start.BlockCount}, {Start: lost.End.BlockCount, End: start.BlockCount}}))
 }

@@ -70,7 +70,7 @@ func (c *Client) listBackgroundPeers(membership *certificate.Membership) (peers 
 
 func (c *Client) listNeededSnapshots(ctx context.Context, source *peer) (needed []logstore.KeptSnapshot, _ error) {
 	listedCount := 0
-	for chunk, err := range source.fetchChunks(ctx, request{kind: requestSnapshotList, first: c.ledger.Store.GetMinIndex()}, maxValueSize) {
+	for chunk, err := range source.fetchChunks(ctx, request{kind: requestSnapshotList, first: c.ledger.Store.FindFirstKeptIndex()}, maxValueSize) {
 		if err != nil {
 			return nil, err
 		}
