@@ -54,7 +54,7 @@ type unacknowledgedReport struct {
 func (s *session) printUnacknowledged() error {
 	ctx, cancel := s.newListingContext()
 	defer cancel()
-	uses, err := s.client.ListUnacknowledged(ctx, s.signer)
+	uses, displaced, err := s.client.ListUnacknowledgedAndDisplaced(ctx, s.signer)
 	if err != nil {
 		return s.explainError(err)
 	}
@@ -64,9 +64,19 @@ func (s *session) printUnacknowledged() error {
 		acknowledgment.Advance(s.client.Now())
 		reports = append(reports, unacknowledgedReport{newDecisionReport(use.Entry, use.Certificate), acknowledgment})
 	}
-	return printResult(s.command, map[string]any{"unacknowledged": reports}, func(output io.Writer) {
+	result := map[string]any{"unacknowledged": reports}
+	if len(displaced) > 0 {
+		result["displaced"] = displaced
+	}
+	return printResult(s.command, result, func(output io.Writer) {
+		for _, uses := range displaced {
+			fmt.Fprintf(output, "NOT LISTED: %d earlier uses by %s; run: bulwark audit report --unacknowledged --principal %s --from %d --to %d\n",
+				uses.Count, uses.Principal, uses.Principal, uses.FirstIndex, uses.LastIndex+1)
+		}
 		if len(reports) == 0 {
-			fmt.Fprintln(output, "No use of break-glass awaits an acknowledgment.")
+			if len(displaced) == 0 {
+				fmt.Fprintln(output, "No use of break-glass awaits an acknowledgment.")
+			}
 			return
 		}
 		rows := newTable(output)

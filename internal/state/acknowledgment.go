@@ -16,7 +16,7 @@ import (
 
 // From Rules5 each approval by break-glass stays in Directory.unacknowledged until a second principal acknowledges it, for at most
 // certificate.AcknowledgmentPeriod. A row holds the request, because the forbids on reviews apply to its acknowledgment.
-// A full table must not deny break-glass, so a new row displaces the oldest of its own principal.
+// A full table must not deny break-glass, so a new row displaces the oldest of its own principal, which DisplacedUses then counts.
 
 // The tables of Directory.unacknowledged. Each has its own limits, so that displacing one row bounds the bytes too.
 const (
@@ -94,12 +94,13 @@ func (e *executor) recordBreakGlassUse(input *Input, term *certificate.Acknowled
 	}
 	uses, limits, prefix := &e.unacknowledged[size], unacknowledgedLimits[size], input.request.Principal+" "
 	if count := uses.countPrefix(prefix); count >= limits.principalCount || count >= limits.guaranteedCount && uses.countRows() >= limits.sharedCount {
-		var oldest string
-		for key := range uses.scan(prefix) { // an ID starts with its time
-			oldest = key
+		var oldestKey string
+		var oldest row[BreakGlassUse]
+		for oldestKey, oldest = range uses.scan(prefix) { // an ID starts with its time
 			break
 		}
-		uses.remove(oldest)
+		uses.remove(oldestKey)
+		e.recordDisplacedUse(oldest)
 	}
 	uses.put(makePendingKey(input.request.Principal, input.request.ID), BreakGlassUse{e.logSize, stored, term.Roles}, e.time.Add(certificate.AcknowledgmentPeriod))
 	return nil

@@ -48,6 +48,8 @@ type Directory struct {
 	freezes table[freeze]                  // by resource
 	// unacknowledged holds, by size and makePendingKey, the uses of break-glass that can still be acknowledged.
 	unacknowledged [len(unacknowledgedLimits)]table[BreakGlassUse]
+	// displacedUses holds, by principal, what unacknowledged has had no room for.
+	displacedUses table[DisplacedUses]
 	// proposers holds, by getChargedName, the time until which its governance requests are charged.
 	proposers table[struct{}]
 	// changed holds, by the keys of listSubjects, the index of the last governance change.

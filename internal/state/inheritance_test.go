@@ -258,7 +258,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "rules5Index", "switchRecords",
 			"approverScanReports", "approverScanLength", "recentApprovals", "singleUses", "searchRoots", "openAttempts", "overflowAttempts", "retriableFleetCount",
 		},
-		"cites entries of the predecessor's log, whose report lists them, and denies nothing": {"unacknowledged"},
+		"cites entries of the predecessor's log, whose report lists them, and denies nothing": {"unacknowledged", "displacedUses"},
 		"ends only approvals, which are not inherited":                                        {"discontinuityReports", "discontinuityIndex"},
 		"describes the clocks of the predecessor's members":                                   {"timeLagReports", "timeLag", "timeLead", "clockOffset"},
 		"holds statements of the predecessor's members":                                       {"proposalChecks"},

@@ -28,6 +28,7 @@ type snapshotSection struct {
 var snapshotSections = []snapshotSection{
 	approverScanLengthSection,
 	approverScanReportSection,
+	displacedUseSection,
 	fleetAttemptSection,
 	keyActivationSection,
 	logVerificationSection,

@@ -8,6 +8,9 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
+// maxDisplacedPrincipalCount keeps a response within the limits of released clients.
+const maxDisplacedPrincipalCount = 256
+
 // ListUnacknowledged returns a page of the break-glass uses that await an acknowledgment.
 func (s *Service) ListUnacknowledged(ctx context.Context, message *bulwarkv1.ListUnacknowledgedRequest) (*bulwarkv1.ListUnacknowledgedResponse, error) {
 	caller, err := s.startCurrentRead(ctx)
@@ -19,6 +22,10 @@ func (s *Service) ListUnacknowledged(ctx context.Context, message *bulwarkv1.Lis
 		return nil, s.ReportRefusal(prover.OverloadedRefusal)
 	}
 	uses := caller.directory.ListUnacknowledged(message.GetStartIndex())
+	var displaced []*bulwarkv1.DisplacedUses
+	if message.GetStartIndex() == 0 {
+		displaced = listDisplacedUses(caller)
+	}
 	release()
 	var indexes []uint64
 	for i := 0; i < len(uses) && len(indexes) <= maxPageLength; i++ {
@@ -33,7 +40,18 @@ func (s *Service) ListUnacknowledged(ctx context.Context, message *bulwarkv1.Lis
 		}
 	}
 	certificates, nextIndex, err := s.provePageUpToSize(ctx, indexes, maxPendingPageSize)
-	return &bulwarkv1.ListUnacknowledgedResponse{Certificates: certificates, NextIndex: nextIndex}, err
+	return &bulwarkv1.ListUnacknowledgedResponse{Certificates: certificates, NextIndex: nextIndex, Displaced: displaced}, err
+}
+
+// listDisplacedUses gives other principals only their own, since the forbids on reviews cannot be evaluated without the requests.
+func listDisplacedUses(caller reader) (listed []*bulwarkv1.DisplacedUses) {
+	readsAll := caller.HasRole(certificate.RoleAdministrator) || caller.HasRole(certificate.RoleAuditor)
+	for _, uses := range caller.directory.ListDisplacedUses() {
+		if len(listed) < maxDisplacedPrincipalCount && (readsAll || uses.Principal == caller.Name) {
+			listed = append(listed, &bulwarkv1.DisplacedUses{Principal: uses.Principal, Count: uses.Count, FirstIndex: uses.FirstIndex, LastIndex: uses.LastIndex})
+		}
+	}
+	return listed
 }
 
 // mayReadBreakGlassUse is for a caller with a role to acknowledge the entry at index, whom a forbid on reviews may exclude.

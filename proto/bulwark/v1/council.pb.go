@@ -2326,9 +2326,11 @@ func (x *ListUnacknowledgedRequest) GetStartIndex() uint64 {
 
 // As ListPendingResponse.
 type ListUnacknowledgedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	NextIndex     uint64                 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Certificates [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	NextIndex    uint64                 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// On the first page, for up to 256 principals. Only administrators and auditors get those of others.
+	Displaced     []*DisplacedUses `protobuf:"bytes,3,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2377,6 +2379,83 @@ func (x *ListUnacknowledgedResponse) GetNextIndex() uint64 {
 	return 0
 }
 
+func (x *ListUnacknowledgedResponse) GetDisplaced() []*DisplacedUses {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
+}
+
+// The unacknowledged uses of one principal that later ones have displaced from the list. They are only the member's claim.
+type DisplacedUses struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Principal string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Count     uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The lowest and the highest log index of those uses.
+	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisplacedUses) Reset() {
+	*x = DisplacedUses{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisplacedUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisplacedUses) ProtoMessage() {}
+
+func (x *DisplacedUses) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisplacedUses.ProtoReflect.Descriptor instead.
+func (*DisplacedUses) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DisplacedUses) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *DisplacedUses) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DisplacedUses) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *DisplacedUses) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type ListEvidenceRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
@@ -2388,7 +2467,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2479,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2492,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -2444,7 +2523,7 @@ type DeletedEvidence struct {
 
 func (x *DeletedEvidence) Reset() {
 	*x = DeletedEvidence{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2535,7 @@ func (x *DeletedEvidence) String() string {
 func (*DeletedEvidence) ProtoMessage() {}
 
 func (x *DeletedEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2548,7 @@ func (x *DeletedEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedEvidence.ProtoReflect.Descriptor instead.
 func (*DeletedEvidence) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeletedEvidence) GetIndex() uint64 {
@@ -2505,7 +2584,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2596,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2609,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2574,7 +2653,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2665,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2678,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2651,7 +2730,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2742,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2755,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2708,7 +2787,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2799,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2812,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2773,7 +2852,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2864,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2877,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2830,7 +2909,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2921,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2934,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 type GetPolicyResponse struct {
@@ -2884,7 +2963,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2975,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2988,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -3001,7 +3080,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3092,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3105,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -3055,7 +3134,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3146,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3159,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -3118,7 +3197,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3209,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3222,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Principal) GetName() string {
@@ -3213,7 +3292,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3304,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3317,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Period) GetStartsAtUs() int64 {
@@ -3265,7 +3344,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3356,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3369,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RoleGrant) GetRole() string {
@@ -3326,7 +3405,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3417,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3430,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3408,7 +3487,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3499,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3512,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3462,7 +3541,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3553,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[45]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3566,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3520,7 +3599,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3611,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[46]
+	mi := &file_bulwark_v1_council_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3624,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListOperationsRequest) GetStartName() string {
@@ -3588,7 +3667,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3679,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[47]
+	mi := &file_bulwark_v1_council_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3692,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{47}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*ActiveOperation {
@@ -3644,7 +3723,7 @@ type ActiveOperation struct {
 
 func (x *ActiveOperation) Reset() {
 	*x = ActiveOperation{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3735,7 @@ func (x *ActiveOperation) String() string {
 func (*ActiveOperation) ProtoMessage() {}
 
 func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[48]
+	mi := &file_bulwark_v1_council_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3748,7 @@ func (x *ActiveOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveOperation.ProtoReflect.Descriptor instead.
 func (*ActiveOperation) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{48}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ActiveOperation) GetResource() string {
@@ -3711,7 +3790,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[49]
+	mi := &file_bulwark_v1_council_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3802,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[49]
+	mi := &file_bulwark_v1_council_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3815,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{49}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Resource) GetName() string {
@@ -3779,7 +3858,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[50]
+	mi := &file_bulwark_v1_council_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3870,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[50]
+	mi := &file_bulwark_v1_council_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3883,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{50}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3878,7 +3957,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[51]
+	mi := &file_bulwark_v1_council_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +3969,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[51]
+	mi := &file_bulwark_v1_council_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +3982,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{51}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -4125,11 +4204,19 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\"<\n" +
 	"\x19ListUnacknowledgedRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
-	"startIndex\"_\n" +
+	"startIndex\"\x98\x01\n" +
 	"\x1aListUnacknowledgedResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"a\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x127\n" +
+	"\tdisplaced\x18\x03 \x03(\v2\x19.bulwark.v1.DisplacedUsesR\tdisplaced\"\x83\x01\n" +
+	"\rDisplacedUses\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"a\n" +
 	"\x13ListEvidenceRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12)\n" +
@@ -4310,7 +4397,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                        // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                    // 1: bulwark.v1.Refusal
@@ -4342,31 +4429,32 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*ListPendingResponse)(nil),        // 27: bulwark.v1.ListPendingResponse
 	(*ListUnacknowledgedRequest)(nil),  // 28: bulwark.v1.ListUnacknowledgedRequest
 	(*ListUnacknowledgedResponse)(nil), // 29: bulwark.v1.ListUnacknowledgedResponse
-	(*ListEvidenceRequest)(nil),        // 30: bulwark.v1.ListEvidenceRequest
-	(*DeletedEvidence)(nil),            // 31: bulwark.v1.DeletedEvidence
-	(*ListEvidenceResponse)(nil),       // 32: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),          // 33: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 34: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),              // 35: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),             // 36: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),           // 37: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),          // 38: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),      // 39: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil),     // 40: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),                  // 41: bulwark.v1.Principal
-	(*Period)(nil),                     // 42: bulwark.v1.Period
-	(*RoleGrant)(nil),                  // 43: bulwark.v1.RoleGrant
-	(*PrincipalKey)(nil),               // 44: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),       // 45: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),      // 46: bulwark.v1.ListResourcesResponse
-	(*ListOperationsRequest)(nil),      // 47: bulwark.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),     // 48: bulwark.v1.ListOperationsResponse
-	(*ActiveOperation)(nil),            // 49: bulwark.v1.ActiveOperation
-	(*Resource)(nil),                   // 50: bulwark.v1.Resource
-	(*SearchRequest)(nil),              // 51: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),             // 52: bulwark.v1.SearchResponse
-	nil,                                // 53: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                                // 54: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*DisplacedUses)(nil),              // 30: bulwark.v1.DisplacedUses
+	(*ListEvidenceRequest)(nil),        // 31: bulwark.v1.ListEvidenceRequest
+	(*DeletedEvidence)(nil),            // 32: bulwark.v1.DeletedEvidence
+	(*ListEvidenceResponse)(nil),       // 33: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),          // 34: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 35: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),              // 36: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),             // 37: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),           // 38: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),          // 39: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),      // 40: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),     // 41: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),                  // 42: bulwark.v1.Principal
+	(*Period)(nil),                     // 43: bulwark.v1.Period
+	(*RoleGrant)(nil),                  // 44: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),               // 45: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),       // 46: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),      // 47: bulwark.v1.ListResourcesResponse
+	(*ListOperationsRequest)(nil),      // 48: bulwark.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),     // 49: bulwark.v1.ListOperationsResponse
+	(*ActiveOperation)(nil),            // 50: bulwark.v1.ActiveOperation
+	(*Resource)(nil),                   // 51: bulwark.v1.Resource
+	(*SearchRequest)(nil),              // 52: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),             // 53: bulwark.v1.SearchResponse
+	nil,                                // 54: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                                // 55: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -4382,60 +4470,61 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	18, // 10: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
 	18, // 11: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
 	2,  // 12: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	53, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	54, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	31, // 15: bulwark.v1.ListEvidenceResponse.deleted_evidence:type_name -> bulwark.v1.DeletedEvidence
-	41, // 16: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	44, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	42, // 18: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
-	43, // 19: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
-	42, // 20: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
-	42, // 21: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
-	50, // 22: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	49, // 23: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
-	3,  // 24: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 25: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	11, // 26: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	11, // 27: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	13, // 28: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	15, // 29: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	20, // 30: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	22, // 31: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	24, // 32: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	26, // 33: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	28, // 34: bulwark.v1.CouncilService.ListUnacknowledged:input_type -> bulwark.v1.ListUnacknowledgedRequest
-	30, // 35: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	33, // 36: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	35, // 37: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	37, // 38: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	39, // 39: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	45, // 40: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	47, // 41: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
-	51, // 42: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 43: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 44: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	12, // 45: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	12, // 46: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	14, // 47: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	16, // 48: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	21, // 49: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	23, // 50: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	25, // 51: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	27, // 52: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	29, // 53: bulwark.v1.CouncilService.ListUnacknowledged:output_type -> bulwark.v1.ListUnacknowledgedResponse
-	32, // 54: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	34, // 55: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	36, // 56: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	38, // 57: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	40, // 58: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	46, // 59: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	48, // 60: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
-	52, // 61: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	43, // [43:62] is the sub-list for method output_type
-	24, // [24:43] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	54, // 13: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	55, // 14: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	30, // 15: bulwark.v1.ListUnacknowledgedResponse.displaced:type_name -> bulwark.v1.DisplacedUses
+	32, // 16: bulwark.v1.ListEvidenceResponse.deleted_evidence:type_name -> bulwark.v1.DeletedEvidence
+	42, // 17: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	45, // 18: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	43, // 19: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	44, // 20: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	43, // 21: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	43, // 22: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	51, // 23: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	50, // 24: bulwark.v1.ListOperationsResponse.operations:type_name -> bulwark.v1.ActiveOperation
+	3,  // 25: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 26: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	11, // 27: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	11, // 28: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	13, // 29: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	15, // 30: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	20, // 31: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	22, // 32: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	24, // 33: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	26, // 34: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	28, // 35: bulwark.v1.CouncilService.ListUnacknowledged:input_type -> bulwark.v1.ListUnacknowledgedRequest
+	31, // 36: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	34, // 37: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	36, // 38: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	38, // 39: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	40, // 40: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	46, // 41: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	48, // 42: bulwark.v1.CouncilService.ListOperations:input_type -> bulwark.v1.ListOperationsRequest
+	52, // 43: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 44: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 45: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	12, // 46: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	12, // 47: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	14, // 48: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	16, // 49: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	21, // 50: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	23, // 51: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	25, // 52: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	27, // 53: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	29, // 54: bulwark.v1.CouncilService.ListUnacknowledged:output_type -> bulwark.v1.ListUnacknowledgedResponse
+	33, // 55: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	35, // 56: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	37, // 57: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	39, // 58: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	41, // 59: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	47, // 60: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	49, // 61: bulwark.v1.CouncilService.ListOperations:output_type -> bulwark.v1.ListOperationsResponse
+	53, // 62: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	44, // [44:63] is the sub-list for method output_type
+	25, // [25:44] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -4450,7 +4539,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

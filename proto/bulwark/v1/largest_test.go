@@ -50,7 +50,10 @@ func TestLargestResponsesAreWithinTheLimitsOfReleasedClients(t *testing.T) {
 	for _, response := range []proto.Message{
 		newLargestHistory(),
 		&bulwarkv1.ListPendingResponse{Certificates: largestCertificates, NextIndex: 1},
-		&bulwarkv1.ListUnacknowledgedResponse{Certificates: largestCertificates, NextIndex: 1},
+		&bulwarkv1.ListUnacknowledgedResponse{
+			Certificates: largestCertificates, NextIndex: 1,
+			Displaced: repeatItem(&bulwarkv1.DisplacedUses{Principal: longestName, Count: 1, FirstIndex: 1, LastIndex: 1}, 256),
+		},
 		&bulwarkv1.ListEvidenceResponse{Certificates: largestCertificates, NextIndex: 1},
 		&bulwarkv1.ListEventsResponse{Certificates: largestCertificates, NextIndex: 1},
 		&bulwarkv1.SearchResponse{Certificates: largestCertificates, NextIndex: 1},
