@@ -26,11 +26,16 @@ An acknowledgment by passkey is denied, so the portal shows only the command.
 
 ## The limit of 1,024 uses
 
-A principal's 1,025th unacknowledged use displaces its oldest. That use stays in the log and in `audit report --unacknowledged`, but `pending --unacknowledged` omits it, and nobody can acknowledge it.
-`TestUseOfBreakGlassStaysListedBehindAnyNumberOfLaterOnes` is an expected failure. One responder can make 780 million uses in 30 days, so no table holds them all. These designs were examined, and none was built:
+A principal's 1,025th unacknowledged use displaces its oldest. That use stays in the log and in `audit report --unacknowledged`, and `pending --unacknowledged` [counts it](bugs/decisions/listing-hides-displaced-break-glass.md), but nobody can acknowledge it.
+`TestUseOfBreakGlassCanBeAcknowledgedBehindAnyNumberOfLaterOnes` is an expected failure. One responder can make 780 million uses in 30 days, so no table holds them all.
+
+No listing can have them all either. Every notifier reads it from a quorum each minute, with a certificate for each use, so a flood would time it out and hide everybody's uses. A bounded listing omits some, and the responder chooses
+where in its flood the real use is. So the most that a listing can do is to say what it omits. These designs were examined:
 
 | Option | Verdict |
 |---|---|
+| **Count the displaced uses in one row for each principal** | Built. It hides nothing, but gives no way to acknowledge them. |
+| A member attaches the use's certificate to the acknowledgment, as for an old redemption | Released programs could read that log. But a second acknowledgment needs a table of the acknowledged uses, which is bounded too, and a fleet's certificate does not fit in an entry. It changes which inputs are valid in a block, and was not built. |
 | Deny the use | A missing acknowledgment must block nothing, and an incident could lock its responders out. |
 | Displace the newest | The responder floods first, and then makes the use that it wants to hide. |
 | A second table with only the index, the digest and the roles | 65,536 rows last under 4 minutes at 300 uses a second, and the forbids on reviews cannot be evaluated without the request. |

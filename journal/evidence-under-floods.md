@@ -29,4 +29,7 @@ Such statements now wait in a queue of 1,024 for each sender. Pausing the sender
 
 No detector can close these while it reads a peer faster than it verifies. The signer sends N pairs, one half to each of two members, and only one pair has valid signatures. Digests can show which slots differ, but all N do,
 and nothing but a verification tells the valid pair from the others. So any detector that verifies fewer than N misses it with some choice of that pair. The only way out is to stop reading the peer,
-which merely renames the lost statements as unreceived, and [loses its real votes too](bugs/consensus/flood-hides-equivocation.md). A hidden vote has had no effect: one that counts in a QC is verified, kept and compared in any case.
+which merely renames the lost statements as unreceived, and [loses its real votes too](bugs/consensus/flood-hides-equivocation.md).
+
+Valid signatures do not help for a round that is not current. The signer gives two members N votes each, of which at most one pair shares a slot. Finding it is the problem of set disjointness, which takes on the order of N bits
+between the two with any protocol, and the signer chooses N. Only the current rounds are few enough, and those are compared without a limit. A hidden vote has had no effect: one that counts in a QC is verified, kept and compared in any case.

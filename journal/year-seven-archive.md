@@ -18,6 +18,7 @@ An idle member listed 63,000 objects every 20 s, and verified every hash and QC 
 **One guarantee is weaker.** A single deleted or replaced object was noticed within 20 s, and now within 20 s for each 1,000 segments. That delays a repair of the archive and an alert, and nothing else:
 the archive [counts as no copy](segment-holders.md), and a read finds the loss at once. Losses in bulk are the likely ones. An emptied bucket and a rule by age hit the oldest object, which every check reads,
 and any finding makes that check list everything.
+S3 has no digest of a prefix, so a check that lists fewer than all objects misses the loss of another one. Listing all of them costs each member 63 requests in 20 s and, by the profile below, 0.13 cores.
 
 **Measured.** The digest cut the scrub from 17 to 1.0 s of a core for each GB. A proof went from about 12 requests a frame to one. With one page, a check of 63,000 objects takes 0.002 cores by a profile. The search for
 assigned segments took 0.003, and now follows only a membership change. [The whole member](../docs/storage.md#measured-costs) still misses the target of 0.02 cores. Its largest cost in that profile was the scrub of its own disk.
