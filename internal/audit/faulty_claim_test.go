@@ -199,3 +199,19 @@ func TestMonitorPassesOverOneCheckpointWithUnreadableTiles(t *testing.T) {
 	_, _, err = newHistoryReader(t, h, Config{}, current, current, current, current).Monitor(t.Context(), oldStatePath)
 	require.Equal(t, "whether such a state file is an outage", errors.Is(err, ErrNoSource), true)
 }
+
+// Two of four members have started from a snapshot, and have not learned where the log starts.
+func TestMembersThatBackfillDoNotLowerTheStart(t *testing.T) {
+	t.Parallel()
+	h, _ := newDeletedHistory(t)
+	joinedDisk := h.SourceDisk.Clone(1)
+	require.NoError(t, joinedDisk.Remove("/data/log/log-start"))
+	joined := h.OpenLedger(joinedDisk, ledgertest.NoSnapshotLag)
+	require.Equal(t, "the start of a new member", joined.Store.GetStart().LogSize, 0)
+	backfilling := serveLedger(t, h, joined).newHandler()
+	var warnings warningRecorder
+	result, err := newHistoryReader(t, h, Config{OnWarning: warnings.record}, backfilling, backfilling).Replay(t.Context(), ReplayOptions{})
+	require.NoError(t, err)
+	require.Equal(t, "the first index", result.FirstIndex, h.Source.Store.GetStart().LogSize)
+	require.Equal(t, "whether a warning blames a member", strings.Contains(warnings.takeText(), "member"), false)
+}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -38,8 +37,8 @@ type memberSource struct {
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
 	receivedSize *atomic.Int64
 	onLogTime    func(certificate.MemberID, string)
-	// claim, if not nil, takes the values of segment.LogStartHeader and segment.LogHeldHeader.
-	claim *sourceClaim
+	// header, if not nil, takes that of a successful response.
+	header *http.Header
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
@@ -80,9 +79,8 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	}
 	if response.StatusCode == http.StatusOK {
 		m.onLogTime(m.id, response.Header.Get(segment.LogTimeHeader))
-		if m.claim != nil {
-			m.claim.height, _ = strconv.ParseUint(response.Header.Get(segment.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
-			m.claim.held = segment.ParseHeightRanges(response.Header.Get(segment.LogHeldHeader))
+		if m.header != nil {
+			*m.header = response.Header
 		}
 		return response.Body, nil
 	}

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/logrecord"
+	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 )
 
 // FetchTip returns the highest header that the latest membership certified and
@@ -57,7 +60,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection logrecord.Rang
 
 // fetchTipFrom returns the verified tip of member, and records where the member says that its log starts.
 func (r *Reader) fetchTipFrom(ctx context.Context, member memberSource) (*certificate.CertifiedHeader, error) {
-	member.claim = new(sourceClaim)
+	member.header = new(http.Header)
 	data, err := member.fetch(ctx, "tip", maxTipSize)
 	if err != nil {
 		return nil, err
@@ -72,6 +75,11 @@ func (r *Reader) fetchTipFrom(ctx context.Context, member memberSource) (*certif
 	} else if err := certificate.NewVerifier(council).VerifyHeader(&tip); err != nil {
 		return nil, err
 	}
-	r.recordClaim(member.id, member.claim.height, member.claim.held)
+	if start := member.header.Get(segment.LogStartHeader); start == segment.UnknownLogStart {
+		r.starts.claims[member.id].Store(nil)
+	} else {
+		height, _ := strconv.ParseUint(start, 10, 63) // a member that has deleted nothing sends none
+		r.recordClaim(member.id, height, segment.ParseHeightRanges(member.header.Get(segment.LogHeldHeader)))
+	}
 	return &tip, nil
 }

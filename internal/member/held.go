@@ -17,6 +17,8 @@ type heldFetcher struct {
 	// remainingPassCount passes are skipped unless the deletion limit falls below previousLimit.
 	remainingPassCount int
 	previousLimit      certificate.Timestamp
+	// isPostponed means that the last search had to wait for a repair or for disk space.
+	isPostponed bool
 }
 
 func (f *heldFetcher) runPass() error {
@@ -35,8 +37,13 @@ func (f *heldFetcher) runPass() error {
 	}
 	err := m.fetchHeldSegments(m.ctx)
 	if logstore.IsMissing(err) {
+		if !f.isPostponed {
+			m.logger.Warn("cannot fetch the held segments yet, and so states no verification of a membership", "error", err)
+		}
+		f.isPostponed = true
 		return nil // the next pass continues
 	}
+	f.isPostponed = false
 	f.remainingPassCount = heldFetchPassCount
 	return err
 }

@@ -70,17 +70,18 @@ func (s *server) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
 	writeBody(w, "text/plain; charset=utf-8", "no-store", note)
 }
 
-func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
+func (s *server) serveTip(w http.ResponseWriter, r *http.Request) {
 	tip := s.Store.Tip()
 	if tip.Header.Height == 0 {
 		writeRetryLater(w, http.StatusServiceUnavailable, "this member has committed no block yet")
 		return
 	}
 	s.setLogTime(w)
-	if start := s.setLogStart(w); start > 0 {
-		if held := s.Store.ListHeldRanges(start); len(held) > 0 {
-			w.Header().Set(segment.LogHeldHeader, segment.FormatHeightRanges(held))
-		}
+	start := s.setLogStart(w)
+	if _, err := s.Store.FindSegment(r.Context(), start); err != nil { // a new member's start is 0 until its backfill has ended
+		w.Header().Set(segment.LogStartHeader, segment.UnknownLogStart)
+	} else if held := s.Store.ListHeldRanges(start); len(held) > 0 {
+		w.Header().Set(segment.LogHeldHeader, segment.FormatHeightRanges(held))
 	}
 	writeBody(w, binaryContentType, "no-store", tip.Encode())
 }

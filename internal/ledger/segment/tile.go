@@ -20,6 +20,9 @@ const LogTimeHeader = "Bulwark-Log-Time"
 // LogStartHeader accompanies the tip of a member that has deleted entries, and its refusal to serve those. It holds the height of the first retained block.
 const LogStartHeader = "Bulwark-Log-Start"
 
+// UnknownLogStart is the LogStartHeader on the tip of a member that lacks the segment at its start, as during a backfill.
+const UnknownLogStart = "unknown"
+
 // UnknownLogTime is the LogTimeHeader of a member that has committed no block since its start.
 const UnknownLogTime = "unknown"
 

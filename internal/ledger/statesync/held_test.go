@@ -281,3 +281,17 @@ func TestStartPassesAnEvictedSegmentThatIsLostUnderAHold(t *testing.T) {
 	require.Equal(t, "the held ranges", segment.FormatHeightRanges(store.ListHeldRanges(start.BlockCount)),
 		segment.FormatHeightRanges([]segment.HeightRange{{End: lost.Start.BlockCount}, {Start: lost.End.BlockCount, End: start.BlockCount}}))
 }
+
+// The archive has no search summaries, and no hash links an object to the log across a lost one.
+func TestMemberFetchesHeldObjectsOfTheArchiveBeforeAHole(t *testing.T) {
+	t.Parallel()
+	f := newHeldFixture(t, ledgertest.NewHistory(t, 4).Grow(200).CertifySearchIndex(), placeHold)
+	start, sealed := f.Source.Store.GetStart(), f.keeper.Store.ListSealed()
+	holeIndex := slices.IndexFunc(sealed, func(candidate logstore.SealedSegment) bool { return candidate.End == start })
+	require.NoError(t, f.keeper.Close())
+	require.NoError(t, f.keeperDisk.Remove(ledgertest.GetSegmentPath(t, f.keeperDisk, len(sealed)-1-holeIndex)))
+	f.Source.Store.SetArchive(f.OpenLedger(f.keeperDisk, ledgertest.NoSnapshotLag).Store, f.Source.VerifyLinkedQC)
+	require.NoError(t, newNetwork(t, f.Source).newClient(f.Source).FetchHeld(newTestContext(t)))
+	_, err := f.Source.Store.ReadEntries(0, 1)
+	require.ExpectFailure(t, "the retention has ended", err)
+}
