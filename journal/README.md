@@ -134,6 +134,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [suspended-hosts](suspended-hosts.md): Expiring approvals in time that the members did not measure
 - [time-step](time-step.md): The council ages approvals by a step of the wall clocks
 - [time-discontinuity](time-discontinuity.md): Ending approvals after an outage that nobody measured
+- [undecidable-answers](undecidable-answers.md): Wrong answers that no member can tell from right ones
 - [source-age](source-age.md): The age of a halted log and of a mirror, and a client's wrong clock
 
 ## Testing and layout

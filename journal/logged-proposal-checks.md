@@ -16,8 +16,8 @@ the first statement and holds the approval. The others check when they see a sta
 | Check every proposal when it becomes pending | Each accepted change outdates the checks of all others, so n proposals would cost n² checks and entries. |
 | A new kind of statement | Released programs cannot parse it. A `recheck` with a membership hash was invalid before, and they parse it. |
 
-A check counts until another change set is accepted, and for at least 5 s. Without that minimum, a script that applies unrelated changes could keep an approval waiting until it expired.
-That let [two proposals](bugs/decisions/two-proposals-disable-restriction.md) disable a restriction together, so a change of the policy, the principals or the resources now outdates it at once.
+At first a check counted until any other change set was accepted, and for at least 5 s, so that a script of unrelated changes could not keep an approval waiting until it expired.
+That let [two proposals](bugs/decisions/two-proposals-disable-restriction.md) disable a restriction together, so a change of the policy, the principals or the resources now outdates it at once, and no other does.
 
 The switch to version 6 now marks the policy, the principals and the resources as changed. So a proposal that was approved under version 5 is no longer decided by a recheck, and waits for one checked approval.
 

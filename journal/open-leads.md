@@ -6,15 +6,12 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 ## Could lose data or mislead
 
 - A report's backlog is bounded in rows, not in bytes.
-- An import takes `expires_at:string` as an attribute that ends no access, as its type asks. The diff of an administrator's suspension lacks the mark `SUSPENDS admin`.
-- New members have logged no time step, and so lower the council's until they do.
 - By estimate, a client cannot follow over 2,000 membership changes at once, or read 64 pending requests with 680 uncounted reviews each.
 
 ## Could deny what should be allowed
 
 - If exactly f honest members report a [time lag](suspended-hosts.md#time-windows), a faulty one can start and end it every 5 s. A device whose own clock has stepped too might then refuse new approvals.
-- A clock that is 35 days slow replaces a good confirmation of the pin with an old one, so the pin is stale once the clock is corrected. The error names the remedy. It was seen once.
-- With over 16 approvers, the suspension of one whose review did not count also denied the redemption. It was seen once, under rules version 4.
+- A clock that is 35 days slow replaces a good confirmation of the pin with an old one, which was repeated with `council update`. If the membership is older than the limit, the pin is stale once the clock is corrected. The error names the remedy.
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
 - A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.
 

@@ -19,6 +19,8 @@ And in a log that was ahead, a suspension only made the lead smaller, so it aged
 **Limits.** A faulty member can have [neither ordered](bugs/time/stepped-clock-stalls-bare-quorum.md) in that second, but faulty members can hide the step if an honest member was not suspended or is down. The Go client's own check covers both.
 If the step was an error, `get` reports an approval as expired that becomes usable again. Leases, freezes and quotas still last too long, which is the safe error.
 
+A new member has logged no step, and counts like one that was not suspended. It cannot vote at the log's time either, and once f + 1 have the right time, the others follow them and the log's time with it.
+
 ## The paths that decide on periods and attempts
 
 | Path | Tests |

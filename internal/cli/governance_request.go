@@ -146,12 +146,16 @@ func (f *proposalFlags) previewChanges(s *session, changes certificate.ChangeSet
 		}
 		request.Payload, request.Parts = changesAlone[len(changesAlone)-1].Payload, changesAlone[len(changesAlone)-1].Parts
 	}
-	diff := s.newChangeSetReader().Describe(&certificate.Entry{}, changes, true)
 	var report *decisionReport
+	entry := &certificate.Entry{}
 	if len(request.Parts) == 0 {
 		if report, err = s.runDryRun(request); err != nil {
 			return err
 		}
+		entry.Decision.Requirements = report.entry.Decision.Requirements // the marks depend on them
+	}
+	diff := s.newChangeSetReader().Describe(entry, changes, true)
+	if report != nil {
 		report.Changes, report.Diff = changes, diff
 		if report.Outcome == certificate.OutcomeDenied {
 			return report.printWithExitCode(s.command)

@@ -21,6 +21,10 @@ const (
 	// An auditor's key finds every use in the log, so it otherwise lists only after auditorListingInterval.
 	minOverdueListingInterval = 2 * time.Second
 	auditorListingInterval    = 15 * time.Minute
+	// failedListingRetryDelay follows a failed listing while a known use is due.
+	failedListingRetryDelay = 5 * time.Second
+	// maxUnlistedOverdueCount bounds the posted uses that a cursor remembers although its key does not list them.
+	maxUnlistedOverdueCount = 4096
 )
 
 // overdueWatch is the state of the warnings. The listing runs beside the delivery of events, which must not wait for it.
@@ -97,8 +101,11 @@ func (n *Notifier) advanceOverdue(ctx context.Context, position *cursor) error {
 		if listed.err == nil {
 			position.queueOverdue(listed)
 		} else { // the reads of events report a refused key
-			n.Logger.Warn("cannot list the unacknowledged uses of break-glass; retrying", "error", listed.err, "delay", listingInterval)
 			watch.dueAt = now.Add(listingInterval)
+			for _, deadline := range position.Deadlines {
+				watch.scheduleListing(now.Add(max(deadline.Sub(now), failedListingRetryDelay)))
+			}
+			n.Logger.Warn("cannot list the unacknowledged uses of break-glass; retrying", "error", listed.err, "delay", watch.dueAt.Sub(now))
 		}
 	default:
 	}
@@ -172,9 +179,22 @@ func (l *overdueListing) isPostedAsOverdue(index uint64) bool {
 	return isPosted
 }
 
+// listUnlistedOverdueIndexes returns the latest uses that were posted as overdue and are not in l.open.
+func (l *overdueListing) listUnlistedOverdueIndexes() []uint64 {
+	isOpen := map[uint64]bool{}
+	for _, use := range l.open {
+		isOpen[use.Certificate.Index] = true
+	}
+	indexes := slices.DeleteFunc(slices.Clone(l.overdueIndexes), func(index uint64) bool { return isOpen[index] })
+	return indexes[max(0, len(indexes)-maxUnlistedOverdueCount):]
+}
+
 // queueOverdue queues the messages that listed has found to be missing. It forgets the uses that need no further message.
 func (c *cursor) queueOverdue(listed *overdueListing) {
 	c.OverdueIndexes = nil
+	if !c.isAuditor() { // the key may list them again, as in its next shift
+		c.OverdueIndexes = listed.listUnlistedOverdueIndexes()
+	}
 	for _, use := range listed.open {
 		index := use.Certificate.Index
 		_, isWatched := listed.deadlines[index]

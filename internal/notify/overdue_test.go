@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 const acknowledgmentTime = time.Minute
@@ -126,5 +127,41 @@ func TestBurstOfOverdueUsesIsPostedWithinSeconds(t *testing.T) {
 		time.Sleep(acknowledgmentTime + 5*time.Second)
 		transport.checkEvents(t, slices.Concat(slices.Repeat([]certificate.Event{certificate.EventBreakGlassUsed}, useCount),
 			slices.Repeat([]certificate.Event{eventBreakGlassOverdue}, useCount))...)
+	})
+}
+
+func TestOverdueUseIsPostedSoonAfterAFailedListing(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		installBreakGlassPolicy(council)
+		transport := &receiver{}
+		notifier := newNotifier(t, council, "auditor-0", transport)
+		startNotifier(t, notifier)
+		useBreakGlass(t, council.Connect(client.Options{}))
+		time.Sleep(acknowledgmentTime - time.Second)
+		for _, member := range council.Members {
+			member.SetFault(apitest.Fault{Handler: http.NotFoundHandler(), HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
+		}
+		time.Sleep(notifier.Timeout + 3*time.Second)
+		transport.checkEvents(t, certificate.EventBreakGlassUsed)
+		for _, member := range council.Members {
+			member.SetFault(apitest.Fault{})
+		}
+		time.Sleep(10 * time.Second)
+		transport.checkEvents(t, certificate.EventBreakGlassUsed, eventBreakGlassOverdue)
+	})
+}
+
+func TestOverdueUseIsNotPostedAgainInTheNextShift(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		now := certificate.TimestampOf(time.Now())
+		installBreakGlassPolicy(council, certificate.Change{Kind: certificate.ChangeSetGrants, Name: "eng-0001", Grants: []certificate.RoleGrant{
+			{Role: "on-call", Period: certificate.Period{StartsAt: now, ExpiresAt: now.Add(2 * time.Minute)}},
+			{Role: "on-call", Period: certificate.Period{StartsAt: now.Add(4 * time.Minute), ExpiresAt: now.Add(time.Hour)}},
+		}})
+		transport := &receiver{}
+		startNotifier(t, newNotifier(t, council, "eng-0001", transport))
+		useBreakGlass(t, council.Connect(client.Options{}))
+		time.Sleep(6 * time.Minute)
+		transport.checkEvents(t, certificate.EventBreakGlassUsed, eventBreakGlassOverdue)
 	})
 }

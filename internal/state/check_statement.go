@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -18,13 +18,17 @@ import (
 // ErrUncheckedProposal means that an approval must wait until the log shows that f + 1 members have checked its proposal.
 var ErrUncheckedProposal = errors.New("too few members have checked the proposal against the current registry")
 
-const (
-	// minCheckLifetime is the log time for which a check counts although a change set that writes none of checkedParts has been
-	// accepted since. Without it, a series of suspensions or changes of keys could keep an approval waiting until it expired.
-	minCheckLifetime = 5 * time.Second
-	// anyChangeSubject is the subject in Directory.changed of every change set.
-	anyChangeSubject = "checked state"
-)
+// checkInputSubject is the subject in Directory.changed of every change set for which outdatesChecks holds.
+const checkInputSubject = "checked state"
+
+// outdatesChecks reports whether changes write something that ProposedChanges.Check reads. Two such change sets can disable
+// a restriction together, although each passes the check by itself. No other counts, because it could starve a slow check.
+func outdatesChecks(changes certificate.ChangeSet) bool {
+	return listCheckedSubjects(changes) != nil ||
+		slices.ContainsFunc(changes, func(change certificate.Change) bool {
+			return change.Kind == certificate.ChangeRevoke && len(change.Keys) == 0
+		})
+}
 
 var proposalCheckSection = newTableSection("proposal_checks", func(d *Directory) *table[certificate.Timestamp] { return &d.proposalChecks },
 	writeTimestamp, readTimestamp)
@@ -46,26 +50,10 @@ func (d *Directory) makeCheckKey(pendingIndex uint64, id certificate.MemberID) s
 	return d.makeCheckPrefix(pendingIndex) + string([]byte{byte(id)})
 }
 
-// hasChangedSince reports whether a block after the time checkedAt has written subject.
-func (d *Directory) hasChangedSince(subject string, checkedAt certificate.Timestamp) bool {
-	last, isChanged := d.changed.get(subject, d.time)
-	return isChanged && last.expiry.Add(-governanceReviewPeriod) > checkedAt
-}
-
-// hasCheckedPartChanged reports whether the policy, the principals or the resources have changed after checkedAt.
-// Two change sets that write those can disable a restriction together, although each passes the check by itself.
-func (d *Directory) hasCheckedPartChanged(checkedAt certificate.Timestamp) bool {
-	for _, part := range checkedParts {
-		if d.hasChangedSince(part.subject, checkedAt) {
-			return true
-		}
-	}
-	return false
-}
-
 // isCheckValid reports whether a check of the state at the time checkedAt counts now.
 func (d *Directory) isCheckValid(checkedAt certificate.Timestamp) bool {
-	return !d.hasCheckedPartChanged(checkedAt) && (!d.hasChangedSince(anyChangeSubject, checkedAt) || d.time < checkedAt.Add(minCheckLifetime))
+	last, isChanged := d.changed.get(checkInputSubject, d.time)
+	return !isChanged || last.expiry.Add(-governanceReviewPeriod) <= checkedAt
 }
 
 func (d *Directory) countValidChecks(pending *Pending) (checkCount int) {
@@ -104,9 +92,9 @@ func (d *Directory) checkProposalIsChecked(input *Input) error {
 	return nil
 }
 
-// GetLastChangeIndex returns the index of the last accepted change set, which may have outdated the checks before it, or 0.
+// GetLastChangeIndex returns the index of the last change set that has outdated the checks before it, or 0.
 func (d *Directory) GetLastChangeIndex() uint64 {
-	last, _ := d.changed.get(anyChangeSubject, d.time)
+	last, _ := d.changed.get(checkInputSubject, d.time)
 	return last.value
 }
 
@@ -135,12 +123,12 @@ func (d *Directory) FindDueCheck(id certificate.MemberID, pendingIndex uint64) (
 	return d.newCheckStatement(id, pendingIndex, d.time)
 }
 
-// newCheckStatement limits a faulty member to one entry for each proposal and accepted change set, and for each minCheckLifetime after that.
+// newCheckStatement limits a faulty member to one entry for each proposal and change set that outdates its checks.
 func (d *Directory) newCheckStatement(id certificate.MemberID, pendingIndex uint64, checkedAt certificate.Timestamp) (_ certificate.Statement, mayLog bool) {
 	pending, isPending := d.pendingByIndex.Get(pendingIndex)
 	mayLog = isPending && d.time < pending.Deadline && pending.Time <= checkedAt && checkedAt <= d.time && d.isCheckValid(checkedAt) && d.lacksChecks(pending)
 	if previous, hasPrevious := d.proposalChecks.get(d.makeCheckKey(pendingIndex, id), d.time); hasPrevious {
-		mayLog = mayLog && !d.isCheckValid(previous.value) && (d.hasCheckedPartChanged(previous.value) || previous.value.Add(minCheckLifetime) <= checkedAt)
+		mayLog = mayLog && !d.isCheckValid(previous.value)
 	}
 	return certificate.Statement{Kind: certificate.KindRecheck, View: uint64(checkedAt), Height: pendingIndex, Hash: d.Membership().Hash()}, mayLog
 }

@@ -215,8 +215,8 @@ func (e *executor) applyChanges(encoded []byte) error {
 	e.switchesRules = e.switchesRules || e.checked.switchesRules
 	previous := e.registry
 	e.installRegistry(e.checked)
-	if e.Rules() >= certificate.Rules6 {
-		e.markChanged(append(listCheckedSubjects(e.checked.changes), anyChangeSubject)...)
+	if e.Rules() >= certificate.Rules6 && outdatesChecks(e.checked.changes) {
+		e.markChanged(append(listCheckedSubjects(e.checked.changes), checkInputSubject)...)
 	}
 	if !e.checked.onlySuspends {
 		e.scheduleRecheck()

@@ -51,3 +51,27 @@ func TestForbidOnAMisspelledActionIsNotInstalled(t *testing.T) {
 	}
 	require.ExpectFailure(t, "the check passes", err)
 }
+
+// The council cannot tell this from the enrollment of an engineer who has lost every key.
+func TestTwoHelpdeskKeysCannotActAsAnEngineer(t *testing.T) {
+	h := newHelpdeskHarness(t, certificate.LatestRules)
+	h.review("desk-1", h.proposeEnrollment("bob", "attacker"), true, certificate.ReasonReviewed)
+	var err error
+	if h.commit(blockInterval, h.signWith(deriveSigner("attacker"), "bob", newAction("firmware.push", "rtu/north/0001")))[0].Decision.Outcome != certificate.OutcomeDenied {
+		err = errors.New("the enrolled key makes a request as bob")
+	}
+	require.ExpectFailure(t, "a request as bob", err)
+}
+
+// The portal chooses the ID, and with it the time, of what a passkey signs.
+func TestPortalCannotUseATouchAnHourLater(t *testing.T) {
+	h, request := newSigningKeyHarness(t), newAction("open", gate)
+	request.Principal, request.ID = "ann", h.newID(time.Hour)
+	require.NoError(t, request.Sign(h.chain.Council.ID(), newPasskey("ann", northPortal)))
+	h.commit(time.Hour)
+	var err error
+	if results := h.commit(blockInterval, require.Value(NewRequestInput(request.Encode()))); len(results) > 0 && results[0].Decision.Outcome != certificate.OutcomeDenied {
+		err = errors.New("the request is valid an hour after the touch")
+	}
+	require.ExpectFailure(t, "an hour after the touch", err)
+}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"strings"
 	"weak"
@@ -26,14 +27,17 @@ type ProposedChanges struct {
 	directory *Directory
 	changes   certificate.ChangeSet
 	encoded   []byte
-	// Key is equal for all ProposedChanges with the same change set and registry.
+	// Key is equal for all ProposedChanges with the same result of Check.
 	Key ProposedChangesKey
 }
 
 // ProposedChangesKey identifies the result of ProposedChanges.Check. It keeps no registry in memory.
 type ProposedChangesKey struct {
+	// A new proposal has registry and digest.
 	registry weak.Pointer[registry]
 	digest   certificate.Hash
+	// A pending one has its own index, and that of Directory.GetLastChangeIndex.
+	pendingIndex, changeIndex uint64
 }
 
 // MayProposeChanges is a condition of FindProposedChanges that reads no change set.
@@ -60,23 +64,35 @@ func (d *Directory) FindProposedChanges(request *certificate.Request) (_ Propose
 	if !changes.MayDisableRestriction() {
 		return ProposedChanges{}, false
 	}
-	return d.newProposedChanges(changes, encoded), true
+	if pending, isPending := d.FindPending(request.Target.Principal, request.Target.ID); isPending {
+		return ProposedChanges{d, changes, encoded, d.makePendingChangesKey(pending)}, true
+	}
+	return ProposedChanges{d, changes, encoded, ProposedChangesKey{registry: weak.Make(d.registry), digest: sha256.Sum256(encoded)}}, true
 }
 
 // GetPendingChanges returns the change set of the proposal pending.
 func (d *Directory) GetPendingChanges(pending *Pending) ProposedChanges {
-	changes, _ := parseNewChangeSet(pending.Changes, d.Rules()) // Check passes a change set that the rules deny
-	return d.newProposedChanges(changes, pending.Changes)
+	changes, _ := parseNewChangeSet(pending.Changes, d.Rules()) // nil has no problem
+	return ProposedChanges{d, changes, pending.Changes, d.makePendingChangesKey(pending)}
 }
 
-func (d *Directory) newProposedChanges(changes certificate.ChangeSet, encoded []byte) ProposedChanges {
-	return ProposedChanges{d, changes, encoded, ProposedChangesKey{weak.Make(d.registry), sha256.Sum256(encoded)}}
+func (d *Directory) makePendingChangesKey(pending *Pending) ProposedChangesKey {
+	return ProposedChangesKey{pendingIndex: pending.Index, changeIndex: d.GetLastChangeIndex()}
 }
 
-// Check returns ErrDisablesRestriction for a problem that no waiver in the change set overrules. It can take seconds. It passes
-// a change set that the rules deny, since that denial is certified and final, which a refusal is not.
+// isDenied reports whether the rules deny p, with a denial that is certified and final, which a refusal is not. The check of a pending
+// proposal outlasts changes that could end most causes of a denial, so only a stale one counts for it.
+func (p ProposedChanges) isDenied() bool {
+	if p.Key.pendingIndex != 0 {
+		return errors.Is(p.directory.checkPreconditions(p.changes, p.Key.pendingIndex), ErrStaleChange)
+	}
+	_, err := p.directory.tryChangeSet(p.encoded, p.directory.logSize)
+	return err != nil
+}
+
+// Check returns ErrDisablesRestriction for a problem that no waiver in the change set overrules, unless isDenied. It can take seconds.
 func (p ProposedChanges) Check() error {
-	if _, err := p.directory.tryChangeSet(p.encoded, p.directory.logSize); err != nil {
+	if p.isDenied() {
 		return nil
 	}
 	overridden := p.changes.FindOverriddenAttributes()

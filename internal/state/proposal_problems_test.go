@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -67,7 +68,7 @@ func TestProposalThatDisablesARestrictionIsNotInstalledWithoutAnAdmission(t *tes
 	approval := h.sign("admin-1", newReview(proposal, true))
 	h.requireUnchecked(t, approval)
 	for range 2 {
-		h.commit(minCheckLifetime, h.signCheck(3, proposal))
+		h.commit(5*time.Second, h.signCheck(3, proposal))
 		h.requireUnchecked(t, approval)
 	}
 	started := h.leader.Directory().ListStartedChecks()
@@ -75,6 +76,11 @@ func TestProposalThatDisablesARestrictionIsNotInstalledWithoutAnAdmission(t *tes
 	require.Equal(t, "whether an honest member's check fails", errors.Is(h.leader.Directory().GetPendingChanges(started[0]).Check(), ErrDisablesRestriction), true)
 	require.Equal(t, "the policy", h.leader.Directory().Policy().Text(), periodPolicy)
 	h.review("admin-1", proposal, false, 0) // a denial needs no check
+}
+
+func (h *harness) getChangesKey(approval *Input) ProposedChangesKey {
+	proposed, _ := h.leader.Directory().FindProposedChanges(approval.Request())
+	return proposed.Key
 }
 
 func TestChecksOfAProposalExpireOnlyAfterAnotherChange(t *testing.T) {
@@ -94,8 +100,12 @@ func TestChecksOfAProposalExpireOnlyAfterAnotherChange(t *testing.T) {
 	require.Equal(t, "the number of started checks", len(h.leader.Directory().ListStartedChecks()), 0)
 
 	h.applyChanges(newRoleChange("eve", "trainee"))
-	h.commit(blockInterval, h.signCheck(0, proposal), h.signCheck(1, proposal))
+	// These checks take a minute, during which a change that they do not read is accepted.
+	slowChecks, key := []*Input{h.signCheck(0, proposal), h.signCheck(1, proposal)}, h.getChangesKey(approval)
 	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "eve")), permitted)
+	h.commit(time.Minute, slowChecks...)
+	require.Equal(t, "the key of the cached result", h.getChangesKey(approval), key)
+	approval = h.sign("admin-1", newReview(proposal, true))
 	h.requireReason(h.commitWithoutChecks(blockInterval, approval)[0].final, reviewed)
 	require.Equal(t, "whether checks remain", h.leader.Directory().HasProposalChecks(), false)
 }

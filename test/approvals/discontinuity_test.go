@@ -4,6 +4,7 @@ package approvals
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,4 +80,21 @@ func TestCorrectionOfTheClocksInTurnKeepsApprovals(t *testing.T) {
 		require.Value(device.Redeem(counciltest.NewContext(t), signer, probe.Certificate, certificate.RequestID{}))
 	}
 	c.checkRedemption("an approval from before the restarts", approval, certificate.ReasonPermitted)
+}
+
+// The members read the same clocks as in TestOutageThatHidesAClockCorrectionEndsApprovals, which requires the denial.
+func TestImmediateRestartOfALogThatIsAheadKeepsApprovals(t *testing.T) {
+	t.Parallel()
+	c, stopMembers := startWithFastClocks(t)
+	approval := c.requestApproval()
+	for _, stop := range stopMembers {
+		stop()
+	}
+	c.runWithClockOffset([]certificate.MemberID{0, 1, 2}, 30*time.Minute)
+	device, signer := c.Connect("device-0")
+	var err error
+	if reason := require.Value(device.Redeem(counciltest.NewContext(t), signer, approval.Certificate, certificate.RequestID{})).Entry.Decision.Reason; reason != certificate.ReasonPermitted {
+		err = fmt.Errorf("the reason is %s", reason)
+	}
+	require.ExpectFailure(t, "approval_expired", err)
 }

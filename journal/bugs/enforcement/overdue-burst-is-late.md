@@ -8,4 +8,7 @@
 
 **Fix.** The notifier posts warnings until its next poll is due.
 
-**Test.** `TestBurstOfOverdueUsesIsPostedWithinSeconds`.
+The same model found two more. A failed listing replaced every scheduled deadline with a retry after a minute, and now retries after 5 s while a use is due.
+Between two shifts a key lists no use, so the cursor forgot what it had posted, and posted it again in each shift. It now keeps the latest 4,096 of those.
+
+**Tests.** `TestBurstOfOverdueUsesIsPostedWithinSeconds`, `TestOverdueUseIsPostedSoonAfterAFailedListing` and `TestOverdueUseIsNotPostedAgainInTheNextShift`.
