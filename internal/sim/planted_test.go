@@ -32,6 +32,7 @@ type plantedBug struct {
 // scenariosByBug names the scenario test that must fail for each bug which random seeds rarely or never expose.
 var scenariosByBug = map[string]string{
 	"two new views in one view":                   "TestSecondNewViewOfAViewIsIgnored",
+	"new view that ignores a lock":                "TestNewViewWithoutTheHighestLockIsRefused",
 	"builder that skips signatures":               "TestForgeryUnderAKeyThatIsBeingRegisteredIsNotOrdered",
 	"builder that orders an unsafe denial":        "TestByzantineOriginCannotOrderADenialThatApproves",
 	"block that depends on the builder's commits": "TestOrderingAttacksStayWithinTheBounds",

@@ -246,3 +246,19 @@ func TestSecondNewViewOfAViewIsIgnored(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.require(isSecondSent, "a second new view with another base")
 }
+
+// The checker reports a member that accepts the new view.
+func TestNewViewWithoutTheHighestLockIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4, 1)
+	isForged := false
+	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, targets []*node) bool {
+		isRewritten := a.ignoreLock(from, message, targets)
+		isForged = isForged || isRewritten
+		return isRewritten
+	}}
+	s.dropMessages(func(from, _ *node, _ wire.Message) bool { return from.id == 0 && getStatus(from).View == 0 })
+	s.requireCertificate(s.nodes[2:], 5*time.Second)
+	s.require(isForged, "a new view that omits the lock of its view changes")
+	s.require(getStatus(s.nodes[2]).View > 1, "a view after the one of that leader")
+}
