@@ -1,6 +1,6 @@
-# Two cuts or two view changes convict nobody
+# Two cuts convict a leader, and two view changes convict nobody
 
-**Problem.** A leader that signs two cuts for one height is replaced, but leaves no proof. A member that signs two view changes for one view is logged, but not convicted.
+**Problem.** A leader that signed two cuts for one height was replaced, but left no proof. A member that signs two view changes for one view is logged, but not convicted.
 
 ## View changes
 
@@ -10,26 +10,33 @@ A Byzantine member can produce the same two signatures, and any mark of a restar
 
 ## Cuts
 
-`experiments/cuts-as-evidence.patch` convicts such a leader, but it can also convict an honest one, so it is not in the product:
+A mistake here convicts an honest leader, which is worse than the bug. A cut also must not wait for an fsync, and released programs must read the evidence.
 
-- The leader signs a cut as a prepare vote for a view with its highest bit set. Two cuts are then ordinary evidence, which every released verifier reads, so no rules version is needed. A new kind of statement would break those readers.
-- A cut needs no fsync, because a process leads only a view that no earlier process can have entered. The present rule lets it lead once its fence is committed, although the earlier process may have cut up to 8 heights more.
-- The rollback check ignores such a statement. Otherwise any peer could make a former leader an observer by showing it one of its cuts.
+**The statement.** The leader signs a cut as a prepare vote of epoch 0, whose view holds the cut's epoch and view in 32 bits each. Two cuts for one height are then ordinary evidence, so no rules version is needed.
+No council has epoch 0, so such a vote counts in no QC, conflicts with no real vote, and is in the past for every rule if a peer replays it.
 
-On the code with the fixes of evidence under floods, `TestLeaderWithTwoCutsForOneHeightIsConvicted` finds the conviction, and the tests of `ordering` and `consensus`, and the simulator's tests of cuts, fences, restarts and rollbacks pass. The stored patch is for an earlier commit, where only the tests of `ordering` were run.
+**The rule.** A process cuts only in a view that the [fence](restart-fence.md) shows to be fresh, and the position in its own WAL at its start must agree:
 
-### The second point is false
+| The view | An earlier process cut there only after | So the view is fresh if |
+|---|---|---|
+| Above 0 | A quorum's view changes for it | A quorum, with the leader, was in an earlier view. |
+| In a later epoch | A quorum's commit votes for the seal | A quorum, with the member, had locks below that seal. |
+| In epoch 1 | A quorum had recorded it as the first, and its own WAL had a record | A quorum calls this process the first, and its own WAL is unused. |
 
-It was held back because a mistake there convicts an honest leader, which is worse than the bug. A later reading found one, and the transcript `restarted_leader_beside_a_liar` gives the same result with the patch's rule.
+**Why no honest member signs two.** The quorum of the second column and that of the third share f + 1 members, so one of them is no fault. A member counts its own signature in a quorum only after the fsync, as any other.
+If the shared member is a peer, it reports a position at or beyond the view. If it is the leader itself, its disk is intact, and its WAL shows that position. A leader that has lost part of its disk is one of the f faults.
+One that has lost all of it rejoins, in an epoch that its own nonce has begun. A key rotation begins an epoch too. Within one process the signer refuses a cut whose rank does not exceed its last.
+The assumption is that of the votes: with more than f faults, which include restored disks, an honest member can sign twice.
 
-The fence leaves the member's own position out, because a member that has lost a signature is one of the f faults. A member with an intact disk is not, and for its votes the WAL covers that case. No WAL has a cut. So:
+| Option | Verdict |
+|---|---|
+| The peers' positions alone, as in `experiments/cuts-as-evidence.patch` | It convicts an honest leader after one crash with an intact disk, beside f liars and f members that lag. The existing tests of restarts did not show that. |
+| A view with its highest bit set, as in that patch | A replayed cut is then a valid vote of a distant view, which the rollback check had to ignore, and every other reader of votes would have had to. |
+| A WAL record before the first cut of each view | Not built. It adds an fsync to each epoch and failover, and a restored disk still needs the fence. |
+| The member's own view counts for followers too | It gave a fence to a follower that had only signed a view change, although its WAL has its votes. |
 
-1. The leader starts a view with the view changes of itself, f faulty members and f honest ones, and cuts a height.
-2. It crashes, and restarts with its disk intact.
-3. The faulty members report an earlier view, and the other f honest ones are still in it. The view counts as unused, and the leader cuts that height again.
+**Cost.** Nothing without a restart. A leader no longer resumes its view after its fence is committed, and one that restarts just after its own view change hands over.
 
-One crash beside f liars thus gives two signatures that convict it. The existing tests of restarts and rollbacks did not show it.
-
-A safe rule must also refuse every view up to the position in the member's own WAL at its start, and the first view after a seal that its lock had reached. That holds only if the leader's own view change and
-commit vote count in a quorum no earlier than their fsync, and if the orderer never cuts a height twice within one process. Both would need a proof and a search of their own. It is not built, and
-`TestLeaderWithTwoCutsForOneHeightIsConvicted` stays an expected failure.
+**Tests.** The simulator fails every run in which an honest member signs two cuts for one height, whether or not any member gets both. Its seeds have restarts, lost and restored disks, rejoins and key rotations.
+`TestRestartedLeadersCutNoHeightTwice` and `TestFirstLeaderWithAnIntactDiskCutsNoHeightTwice` restart each leader at its first cut, and let it hear only liars and members that lag.
+`TestFenceCoversEveryEarlierCutOfAnIntactMember` runs the rule on every state of a small model. Without the member's own position, the first of these and the model fail.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func newEvidenceCommand() *cobra.Command {
@@ -63,6 +64,9 @@ func (r *evidenceReport) setVerdict(evidence *certificate.Evidence, wasKeyCurren
 func formatStatement(statement certificate.Statement) string {
 	if statement.Kind == certificate.KindCheckpoint {
 		return fmt.Sprintf("checkpoint of log size %d with root %s", statement.Height, statement.Hash)
+	}
+	if view, isCut := wire.ParseCutView(&statement); isCut {
+		return fmt.Sprintf("cut %s in epoch %d, view %d, at height %d", statement.Hash, view.Epoch, view.View, statement.Height)
 	}
 	text := fmt.Sprintf("%s in epoch %d, view %d, for block %s at height %d", statement.Kind, statement.Epoch, statement.View, statement.Hash, statement.Height)
 	if statement.Kind == certificate.KindViewChange {

@@ -104,10 +104,10 @@ func (c *Core) FindBaseHeight() (uint64, bool) {
 	return base.Height, hasBase
 }
 
-// CanLead reports that this member leads the current view, knows its base, and has no fence. With
-// one, an earlier process may have made cuts that this one does not know.
+// CanLead reports that this member leads the current view, knows its base, and that no earlier process has signed in that view.
+// Such a process may have made cuts that this one does not know, also above the fence, and a second cut for a height convicts.
 func (c *Core) CanLead() bool {
-	return c.view.leader == c.self && c.IsVoting() && c.HasBase() && c.GetFence() == 0
+	return c.view.leader == c.self && c.IsVoting() && c.HasBase() && c.fence.height == 0
 }
 
 // IsOtherVote reports that vote is a prepare vote of the current view for another block than this member has built at its height.

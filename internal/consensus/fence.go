@@ -11,12 +11,14 @@ import (
 // UnknownFence is the fence of a member that lacks the positions of a quorum.
 const UnknownFence = math.MaxUint64
 
-// fenceState keeps a process from signing a prepare vote or a new view where an earlier process of the
+// fenceState keeps a process from signing a cut, a prepare vote or a new view where an earlier process of the
 // member may have. The WAL cannot show that, because it may have been rolled back without a witness.
 //
 // Each such signature follows durable signatures of a quorum: view changes for its view, commit votes for the seal
 // before its epoch, and commit votes at most VoteWindow below its height. That quorum shares a correct peer with
-// any quorum that reports its positions to this process. journal/restart-fence.md has the argument in full.
+// any quorum that reports its positions to this process. No WAL has a cut, so the position in the member's own WAL counts too:
+// with an intact disk the member is no fault, and may be the only correct member that the two quorums share.
+// journal/restart-fence.md and journal/cuts-as-evidence.md have the argument in full.
 type fenceState struct {
 	// positions holds the first that each peer of the current membership has reported to this process.
 	positions [certificate.MaxMemberCount]*wire.SignerPosition
@@ -50,7 +52,11 @@ func (c *Core) recordPosition(peer certificate.MemberID, position *wire.SignerPo
 func (c *Core) updateFence() {
 	c.fence.height = 0
 	if !c.fence.isLifted {
-		c.fence.height = c.collectPositions().computeFence(certificate.Rank{Epoch: c.epoch.number, View: c.view.number}, c.epoch.seal.Height)
+		reports := c.collectPositions()
+		if c.view.leader != c.self { // it signs no cut, and its WAL has its votes
+			reports.own = wire.SignerPosition{IsFirstProcess: true}
+		}
+		c.fence.height = reports.computeFence(certificate.Rank{Epoch: c.epoch.number, View: c.view.number}, c.epoch.seal.Height)
 	}
 }
 
@@ -69,7 +75,7 @@ func (c *Core) carryFenceOverSeal(seal *certificate.Header, next *certificate.Me
 }
 
 func (c *Core) collectPositions() positionReports {
-	reports := positionReports{requiredCount: countRequiredPositions(c.epoch.membership.QuorumSize())}
+	reports := positionReports{own: c.recovery.baseline.GetPosition(), requiredCount: countRequiredPositions(c.epoch.membership.QuorumSize())}
 	for _, member := range c.epoch.membership.Members() {
 		if position := c.fence.positions[member.ID]; position != nil {
 			reports.positions = append(reports.positions, position)
@@ -83,6 +89,8 @@ func countRequiredPositions(quorumSize int) int { return quorumSize - 1 }
 
 // positionReports has the positions of the peers of one membership. Only the lowest requiredCount matter, so a false high one does no harm.
 type positionReports struct {
+	// own is the position with which the member's process has started.
+	own           wire.SignerPosition
 	positions     []*wire.SignerPosition
 	requiredCount int
 }
@@ -102,20 +110,26 @@ func (r positionReports) computeFence(view certificate.Rank, sealHeight uint64) 
 
 // isViewUnused says nothing about a later epoch, which a seal of an earlier view may have begun.
 func (r positionReports) isViewUnused(view certificate.Rank) bool {
+	isEarlier := func(position *wire.SignerPosition) bool {
+		return view.Compare(certificate.Rank{Epoch: position.Epoch, View: position.View}) > 0
+	}
 	var earlierCount, firstCount int
 	for _, position := range r.positions {
-		if view.Compare(certificate.Rank{Epoch: position.Epoch, View: position.View}) > 0 {
+		if isEarlier(position) {
 			earlierCount++
 		}
 		if position.IsFirstProcess {
 			firstCount++
 		}
 	}
-	return view.View > 0 && earlierCount >= r.requiredCount || view.Epoch == 1 && firstCount >= r.requiredCount
+	return view.View > 0 && earlierCount >= r.requiredCount && isEarlier(&r.own) ||
+		view.Epoch == 1 && firstCount >= r.requiredCount && r.own.IsFirstProcess
 }
 
 // isSealNew reports that no earlier process has committed the seal of this membership at height.
-func (r positionReports) isSealNew(height uint64) bool { return height > r.findCommittedBound() }
+func (r positionReports) isSealNew(height uint64) bool {
+	return height > r.findCommittedBound() && height > r.own.LockHeight
+}
 
 // findCommittedBound returns a height above which no earlier process has committed a block of this membership, or UnknownFence.
 func (r positionReports) findCommittedBound() uint64 {

@@ -16,11 +16,16 @@ type fenceModel struct {
 	t                      *testing.T
 	quorumSize, faultLimit int
 	correct                []*wire.SignerPosition
+	// intact, if not nil, is the position of the member itself. Its disk is then intact, and faultLimit peers are faulty.
+	intact *wire.SignerPosition
 }
 
 // couldFormQuorum reports whether the faulty members and the correct peers that satisfy hasSigned are a quorum.
 func (m *fenceModel) couldFormQuorum(hasSigned func(*wire.SignerPosition) bool) bool {
 	count := m.faultLimit
+	if m.intact != nil && hasSigned(m.intact) {
+		count++
+	}
 	for _, position := range m.correct {
 		if hasSigned(position) {
 			count++
@@ -39,7 +44,8 @@ func (m *fenceModel) findHighestOldVote(view certificate.Rank) uint64 {
 		return view.Compare(certificate.Rank{Epoch: position.Epoch, View: position.View}) <= 0
 	}
 	hasAnswered := func(position *wire.SignerPosition) bool { return !position.IsFirstProcess }
-	if view.Epoch == 1 && !m.couldFormQuorum(hasAnswered) || view.Epoch == 2 && !m.couldCommit(modelSealHeight) || view.View > 0 && !m.couldFormQuorum(hasEntered) {
+	hasRun := m.intact == nil || !m.intact.IsFirstProcess // a process signs no cut before its WAL shows that it has run
+	if view.Epoch == 1 && (!hasRun || !m.couldFormQuorum(hasAnswered)) || view.Epoch == 2 && !m.couldCommit(modelSealHeight) || view.View > 0 && !m.couldFormQuorum(hasEntered) {
 		return 0
 	}
 	var committed uint64
@@ -52,8 +58,11 @@ func (m *fenceModel) findHighestOldVote(view certificate.Rank) uint64 {
 // checkEachReplySet checks the fence of each view, for each subset of the correct peers that may have replied.
 func (m *fenceModel) checkEachReplySet() {
 	for subset := range 1 << len(m.correct) {
-		reports := positionReports{requiredCount: countRequiredPositions(m.quorumSize)}
-		for range m.faultLimit - 1 {
+		reports, liarCount := positionReports{own: wire.SignerPosition{IsFirstProcess: true}, requiredCount: countRequiredPositions(m.quorumSize)}, m.faultLimit-1
+		if m.intact != nil {
+			reports.own, liarCount = *m.intact, m.faultLimit
+		}
+		for range liarCount {
 			reports.positions = append(reports.positions, &wire.SignerPosition{IsFirstProcess: true})
 		}
 		for index, position := range m.correct {
@@ -66,7 +75,8 @@ func (m *fenceModel) checkEachReplySet() {
 		}
 		for _, view := range []certificate.Rank{{Epoch: 1}, {Epoch: 1, View: 1}, {Epoch: 2}, {Epoch: 2, View: 1}} {
 			fence, oldVote := reports.computeFence(view, (view.Epoch-1)*modelSealHeight), m.findHighestOldVote(view)
-			if fence < oldVote {
+			// The WAL of an intact member has its votes, so its fence need only show that the view is used.
+			if m.intact == nil && fence < oldVote || fence == 0 && oldVote > 0 {
 				m.t.Fatalf("replies %b of %+v give fence %d in %+v, but an earlier process may have voted at height %d", subset, m.listCorrect(), fence, view, oldVote)
 			}
 		}
@@ -93,9 +103,7 @@ func (m *fenceModel) visitStates(domain []wire.SignerPosition, remainingCount in
 	}
 }
 
-// The model takes the voting rules as given. The simulator checks that the members follow them.
-func TestFenceCoversEveryEarlierVoteOfASmallModel(t *testing.T) {
-	t.Parallel()
+func listModelPositions() []wire.SignerPosition {
 	domain := []wire.SignerPosition{{}, {IsFirstProcess: true}, {Epoch: 1, View: 1, LockHeight: 1, IsFirstProcess: true}}
 	for view := range uint64(2) {
 		for offset := range uint64(2) {
@@ -104,7 +112,31 @@ func TestFenceCoversEveryEarlierVoteOfASmallModel(t *testing.T) {
 				wire.SignerPosition{Epoch: 2, View: view, LockHeight: modelSealHeight + offset})
 		}
 	}
-	for memberCount, quorumSize := range map[int]int{4: 3, 5: 4, 6: 4, 7: 5} {
+	return domain
+}
+
+var modelQuorumSizes = map[int]int{4: 3, 5: 4, 6: 4, 7: 5}
+
+// The member may be the only correct one in the quorum that let it lead.
+func TestFenceCoversEveryEarlierCutOfAnIntactMember(t *testing.T) {
+	t.Parallel()
+	domain := listModelPositions()
+	for memberCount, quorumSize := range modelQuorumSizes {
+		for _, own := range domain {
+			if own.IsFirstProcess && own.Epoch > 0 {
+				continue // only a peer's report
+			}
+			model := fenceModel{t: t, quorumSize: quorumSize, faultLimit: (memberCount - 1) / 3, intact: &own}
+			model.visitStates(domain, memberCount-model.faultLimit-1)
+		}
+	}
+}
+
+// The model takes the voting rules as given. The simulator checks that the members follow them.
+func TestFenceCoversEveryEarlierVoteOfASmallModel(t *testing.T) {
+	t.Parallel()
+	domain := listModelPositions()
+	for memberCount, quorumSize := range modelQuorumSizes {
 		model := fenceModel{t: t, quorumSize: quorumSize, faultLimit: (memberCount - 1) / 3}
 		model.visitStates(domain, memberCount-model.faultLimit)
 	}

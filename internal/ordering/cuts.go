@@ -115,11 +115,17 @@ func (o *Orderer) receiveCut(from certificate.MemberID, cut *wire.Cut) {
 	}
 	// A correct leader's signatures are deterministic. So another one is a fault of the sender or of the leader, even for the same hash.
 	hash := cut.Hash()
-	if from != o.config.Self && !o.verifySignatures(hash, []wire.MemberSignature{{Signer: o.core.Leader(), Signature: cut.Signature}})[0] {
+	leader, _ := o.core.Membership().Find(o.core.Leader())
+	signed := certificate.SignedStatement{Statement: cut.GetStatement(hash), Signer: leader.ID, Signature: cut.Signature}
+	if from != o.config.Self && !o.config.Verify([]certificate.SignatureCheck{signed.SignatureCheck(o.config.CouncilID, leader.SigningKey)})[0] {
 		o.host.Penalize(from, "invalid signature on a cut")
 		return
 	}
 	if held != nil {
+		if held.hash != hash {
+			first := certificate.SignedStatement{Statement: held.message.GetStatement(held.hash), Signer: leader.ID, Signature: held.message.Signature}
+			o.host.ObserveEvidence(&certificate.Evidence{Key: leader.SigningKey, First: first, Second: signed})
+		}
 		o.reportFault("leader signed two cuts for one height", held.message, cut)
 		return
 	}

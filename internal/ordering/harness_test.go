@@ -117,6 +117,14 @@ func (h *harness) Send(to certificate.MemberID, message wire.Message) {
 	h.sent = append(h.sent, sentMessage{to, message})
 }
 
+func (h *harness) signCutAs(id certificate.MemberID, cut *wire.Cut) certificate.Signature {
+	return certificate.Signature(ed25519.Sign(h.getKey(id), new(cut.GetStatement(cut.Hash())).SigningBytes(h.council.Council.ID())))
+}
+
+func (h *harness) SignCut(cut *wire.Cut) (certificate.Signature, bool) {
+	return h.signCutAs(h.self, cut), true
+}
+
 func (h *harness) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {
 	return h.sign(h.self, hash), true
 }
@@ -231,7 +239,7 @@ func (h *harness) makeCut(entries ...wire.Entry) *wire.Cut {
 }
 
 func (h *harness) signCut(cut *wire.Cut) *wire.Cut {
-	cut.Signature = h.sign(h.voter.Leader(), cut.Hash())
+	cut.Signature = h.signCutAs(h.voter.Leader(), cut)
 	return cut
 }
 

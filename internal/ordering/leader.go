@@ -202,8 +202,8 @@ func (o *Orderer) sendCut(cut *wire.Cut, isPipelineEmpty bool) {
 	isViewNew := o.now-o.view.startedAt < o.timing.Late/2
 	cut.Inline, cut.InheritedPart = leader.takeInline(isViewNew), o.config.Machine.GetNextInheritedPart()
 	cut.Overdue = o.overdue.take(cut.Height)
-	signature, hasKey := o.host.SignOrdering(cut.Hash())
-	if !hasKey {
+	signature, isSigned := o.host.SignCut(cut)
+	if !isSigned {
 		return
 	}
 	cut.Signature = signature

@@ -62,13 +62,15 @@ type Host interface {
 	RelayCut(from certificate.MemberID, cut *wire.Cut) (isRepair bool)
 	// SignOrdering reports false if the member holds no current key.
 	SignOrdering(hash certificate.Hash) (certificate.Signature, bool)
+	// SignCut also reports false if the signature could conflict with an earlier one.
+	SignCut(cut *wire.Cut) (certificate.Signature, bool)
 	// StartJob asks for a call of job.Run on another goroutine, and then of FinishJob. At most MaxJobCount are in flight.
 	StartJob(job *Job)
 
 	// Penalize reports a peer that sent what no honest member sends. IsIgnoring then holds for a while.
 	Penalize(peer certificate.MemberID, cause string)
 	IsIgnoring(peer certificate.MemberID) bool
-	// ObserveEvidence reports verified evidence in a peer's batch.
+	// ObserveEvidence reports verified evidence, from a peer's batch or the leader's cuts.
 	ObserveEvidence(evidence *certificate.Evidence)
 	// MayRedeem reports whether the member would vote for a redemption.
 	MayRedeem() bool

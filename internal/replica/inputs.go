@@ -35,6 +35,13 @@ func (h *orderingHost) RelayCut(from certificate.MemberID, cut *wire.Cut) (isRep
 	return from != h.core.Leader() && !h.router.IsRecentRelay(from)
 }
 
+func (h *orderingHost) SignCut(cut *wire.Cut) (certificate.Signature, bool) {
+	if !h.core.HasKey() {
+		return certificate.Signature{}, false
+	}
+	return h.signer.SignCut(cut)
+}
+
 func (h *orderingHost) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {
 	if !h.core.HasKey() {
 		return certificate.Signature{}, false

@@ -48,8 +48,8 @@ func (k *Keyring) SignDeclaration(key certificate.PublicKey, statement certifica
 	return k.sign(key, statement)
 }
 
-// SignOrdering signs the hash of a cut or a manifest, and reports false if the keyring lacks key.
-// Safety rests on neither and neither is evidence, so they need no WAL record.
+// SignOrdering signs the hash of a manifest, and reports false if the keyring lacks key.
+// Safety does not rest on it and it is no evidence, so it needs no WAL record.
 func (k *Keyring) SignOrdering(key certificate.PublicKey, hash certificate.Hash) (certificate.Signature, bool) {
 	privateKey := k.find(key)
 	if privateKey == nil {

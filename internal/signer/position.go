@@ -21,13 +21,18 @@ func (s *Signer) ReportPosition(peer certificate.MemberID, nonce certificate.Has
 		s.recordFirstNonce(peer, nonce)
 		return nil, false
 	}
-	position = &wire.SignerPosition{
-		Epoch: current.Epoch, View: current.View, LockHeight: current.Seal.Height, IsFirstProcess: isRecorded && firstNonce == nonce,
-	}
-	if current.Lock != nil {
-		position.LockHeight = current.Lock.Height
-	}
+	position = new(current.GetPosition())
+	position.IsFirstProcess = isRecorded && firstNonce == nonce
 	return position, true
+}
+
+// GetPosition returns the position that s shows to its own member. IsFirstProcess means that no process has written to a founder's WAL.
+func (s *State) GetPosition() wire.SignerPosition {
+	position := wire.SignerPosition{Epoch: s.Epoch, View: s.View, LockHeight: s.Seal.Height, IsFirstProcess: s.Epoch == 0 && len(s.FirstNonces) == 0}
+	if s.Lock != nil {
+		position.LockHeight = s.Lock.Height
+	}
+	return position
 }
 
 func (s *Signer) recordFirstNonce(peer certificate.MemberID, nonce certificate.Hash) {

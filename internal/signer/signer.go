@@ -12,6 +12,7 @@
 //  4. A view change reports the lock, and at most one is signed per view.
 //  5. At most one new view is accepted per view.
 //  6. An observer signs no consensus message.
+//  7. The cuts of one process have strictly increasing rank.
 //
 // The caller verifies the QCs and new views that it passes in. A Signer belongs
 // to one goroutine, except for GetVotedHeight, Batch.Write and the methods of Keyring.
@@ -41,6 +42,8 @@ type Signer struct {
 	votedHeight atomic.Uint64
 	next        Batch
 	inFlight    *Batch
+	// lastCut is the rank of the last cut that this process has signed.
+	lastCut certificate.Rank
 	// Hints are stored so that a restart loses little, but no rule depends on them.
 	commitQC       *certificate.QC
 	peerWatermarks []certificate.SignedStatement
@@ -266,7 +269,22 @@ func (s *Signer) SignRejoin(epoch uint64, nonce certificate.Hash) (*certificate.
 	return s.keyring.sign(s.key, certificate.Statement{Kind: certificate.KindRejoin, Epoch: epoch, Hash: nonce})
 }
 
-// SignOrdering signs the hash of a cut or a manifest, and reports false if the keyring lacks the selected key.
+// SignCut reports false if the keyring lacks the selected key, or if the signature could conflict with another. No WAL has a cut,
+// so the caller must know that no earlier process has led its view, for which GetPosition must show that this process has run.
+func (s *Signer) SignCut(cut *wire.Cut) (certificate.Signature, bool) {
+	rank := certificate.Rank{Epoch: cut.Epoch, View: cut.View, Height: cut.Height}
+	if s.current.Observer || s.released.GetPosition().IsFirstProcess || rank.Compare(s.lastCut) <= 0 || !cut.HasDistinctStatement() {
+		return certificate.Signature{}, false
+	}
+	signed, err := s.keyring.sign(s.key, cut.GetStatement(cut.Hash()))
+	if err != nil {
+		return certificate.Signature{}, false
+	}
+	s.lastCut = rank
+	return signed.Signature, true
+}
+
+// SignOrdering signs the hash of a manifest, and reports false if the keyring lacks the selected key.
 func (s *Signer) SignOrdering(hash certificate.Hash) (certificate.Signature, bool) {
 	return s.keyring.SignOrdering(s.key, hash)
 }

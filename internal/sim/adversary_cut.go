@@ -12,7 +12,7 @@ import (
 
 // signCut returns cut with the signature of byzantine.
 func (a *adversary) signCut(byzantine *node, cut wire.Cut) *wire.Cut {
-	cut.Signature = a.signOrdering(byzantine, cut.Epoch, cut.Hash())
+	cut.Signature = a.signBytes(byzantine, cut.Epoch, new(cut.GetStatement(cut.Hash())).SigningBytes(a.sim.council.ID()))
 	return &cut
 }
 

@@ -152,12 +152,16 @@ func (a *adversary) findKey(byzantine *node, epoch uint64) ed25519.PrivateKey {
 	return byzantine.keys[0]
 }
 
-// signOrdering returns byzantine's signature of a cut or a manifest.
+// signOrdering returns byzantine's signature of a manifest.
 func (a *adversary) signOrdering(byzantine *node, epoch uint64, hash certificate.Hash) certificate.Signature {
+	return a.signBytes(byzantine, epoch, wire.GetOrderingBytes(a.sim.council.ID(), hash))
+}
+
+func (a *adversary) signBytes(byzantine *node, epoch uint64, message []byte) certificate.Signature {
 	if a.sim.trustsSignatures {
 		return placeholderSignature
 	}
-	return certificate.Signature(ed25519.Sign(a.findKey(byzantine, epoch), wire.GetOrderingBytes(a.sim.council.ID(), hash)))
+	return certificate.Signature(ed25519.Sign(a.findKey(byzantine, epoch), message))
 }
 
 // sendInputs sends inputs from a Byzantine member by route.

@@ -39,6 +39,9 @@ type checker struct {
 	cutHashes, preparedHashes map[certificate.Rank]certificate.Hash
 	// forkedViews has the views with two cuts at one height.
 	forkedViews map[wire.ViewID]bool
+	// sentCuts has the hash of every cut that was sent, and honestCutRanks the ranks of those that an honest leader signed.
+	sentCuts       map[certificate.Hash]bool
+	honestCutRanks map[certificate.Rank]bool
 	// bases has the prepare votes for a block that a new view names. A leader that signs two new views can also cut at that height.
 	bases map[certificate.Statement]bool
 }
@@ -69,6 +72,8 @@ func (c *checker) initialize(s *simulation) {
 		blocks:           map[certificate.Hash]*knownBlock{genesis.hash: genesis},
 		cutHashes:        make(map[certificate.Rank]certificate.Hash),
 		preparedHashes:   make(map[certificate.Rank]certificate.Hash),
+		sentCuts:         make(map[certificate.Hash]bool),
+		honestCutRanks:   make(map[certificate.Rank]bool),
 		forkedViews:      make(map[wire.ViewID]bool),
 		bases:            make(map[certificate.Statement]bool),
 		childCount:       make(map[certificate.Hash]int),
@@ -115,7 +120,7 @@ func listStatements(message wire.Message) []certificate.SignedStatement {
 // observeMessage checks a message at the moment when it is sent.
 func (c *checker) observeMessage(from *node, message wire.Message) {
 	if cut, isCut := message.(*wire.Cut); isCut {
-		c.observeCut(cut)
+		c.observeCut(from, cut)
 	}
 	if newView, isNewView := message.(*wire.NewView); isNewView {
 		base := newView.Statement.Statement
@@ -201,8 +206,16 @@ func (c *checker) isTimeInvalid(block *certificate.Block) bool {
 	return !isNear(now) && !isNear(c.blocks[block.Parent].Time) && !slices.ContainsFunc(c.sim.nodes, func(member *node) bool { return isNear(now.Add(member.wallOffset)) })
 }
 
-func (c *checker) observeCut(cut *wire.Cut) {
+// observeCut checks that no honest leader signs two cuts for one height, whether or not any member gets both.
+func (c *checker) observeCut(from *node, cut *wire.Cut) {
 	rank, hash := certificate.Rank{Epoch: cut.Epoch, View: cut.View, Height: cut.Height}, cut.Hash()
+	if !c.sentCuts[hash] && from.isHonest() { // an honest member is the first sender only of its own cuts
+		if c.honestCutRanks[rank] {
+			c.sim.reportViolation(ViolationConviction, "%s signed a second cut for %+v", from, rank)
+		}
+		c.honestCutRanks[rank] = true
+	}
+	c.sentCuts[hash] = true
 	if first, found := c.cutHashes[rank]; !found {
 		c.cutHashes[rank] = hash
 	} else if first != hash {

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -178,11 +176,7 @@ func TestLeaderWithTwoCutsForOneHeightIsConvicted(t *testing.T) {
 	addCleanup(t, s.offerLoad(5*time.Millisecond, s.nodes[1:]))
 	s.runFor(8 * time.Second)
 	s.require(len(s.checker.forkedViews) > 0 && getStatus(s.nodes[1]).View > 0, "two cuts for one height, and a new leader")
-	var err error
-	if !slices.Contains(s.checker.convicted, 0) {
-		err = errors.New("the leader is not convicted")
-	}
-	require.ExpectFailure(t, "the leader is not convicted", err)
+	s.require(slices.Equal(s.checker.convicted, []certificate.MemberID{0}), "the conviction of the leader alone")
 }
 
 // Each forged vote renews the member's penalty, and its conflicting votes follow them on the same connection.

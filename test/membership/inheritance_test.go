@@ -171,7 +171,7 @@ func (m *filteredMember) FilterOutgoing(to certificate.MemberID, message wire.Me
 func (m *filteredMember) forgeCut(original *wire.Cut, part []byte) *wire.Cut {
 	forged := *original
 	forged.InheritedPart = part
-	forged.Signature = certificate.Signature(ed25519.Sign(m.directory.SigningKeys[0], wire.GetOrderingBytes(m.directory.Council.ID(), forged.Hash())))
+	forged.Signature = certificate.Signature(ed25519.Sign(m.directory.SigningKeys[0], new(forged.GetStatement(forged.Hash())).SigningBytes(m.directory.Council.ID())))
 	return &forged
 }
 

@@ -77,6 +77,10 @@ func isValidOrdering(chain *chaintest.Chain, hash certificate.Hash, signature ce
 	return certificate.VerifySignature(chain.Council.Membership().Members()[0].SigningKey, wire.GetOrderingBytes(chain.Council.ID(), hash), signature)
 }
 
+func hasValidSignature(chain *chaintest.Chain, cut *wire.Cut) bool {
+	return certificate.VerifySignature(chain.Council.Membership().Members()[0].SigningKey, new(cut.GetStatement(cut.Hash())).SigningBytes(chain.Council.ID()), cut.Signature)
+}
+
 func TestEquivocatingLeaderSignsTwoCuts(t *testing.T) {
 	received := map[certificate.MemberID]*wire.Cut{}
 	behavior, chain := newBehavior(t, faults.Fault{Kind: faults.Equivocation}, func(to certificate.MemberID, message wire.Message) {
@@ -84,7 +88,7 @@ func TestEquivocatingLeaderSignsTwoCuts(t *testing.T) {
 	})
 	cut := newCut()
 	if behavior.FilterOutgoing(1, cut) || behavior.FilterOutgoing(2, cut) || received[2].Hash() != cut.Hash() ||
-		received[1].Hash() == cut.Hash() || !isValidOrdering(chain, received[1].Hash(), received[1].Signature) {
+		received[1].Hash() == cut.Hash() || !hasValidSignature(chain, received[1]) {
 		t.Errorf("the members got %v, expected the original cut for member 2 and another valid one for member 1", received)
 	}
 }

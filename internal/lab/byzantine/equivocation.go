@@ -69,7 +69,7 @@ func (b *Behavior) equivocateCut(to certificate.MemberID, cut *wire.Cut) {
 	sent := *cut
 	if to%2 == 1 {
 		sent.Time, sent.Inline = sent.Time+1, nil
-		sent.Signature = b.signOrdering(sent.Hash())
+		sent.Signature = certificate.Signature(ed25519.Sign(b.key, new(sent.GetStatement(sent.Hash())).SigningBytes(b.council.ID())))
 	}
 	b.network.SendUnfiltered(to, &sent)
 }
