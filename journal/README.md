@@ -38,7 +38,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [checkpoints](checkpoints.md): Cosigning the log without a log key or a WAL record
 - [evidence-under-floods](evidence-under-floods.md): Evidence while the signer floods
 - [overdue-inputs](overdue-inputs.md): 
-- [cuts-as-evidence](cuts-as-evidence.md): Two cuts or two view changes convict nobody
+- [cuts-as-evidence](cuts-as-evidence.md): Two cuts convict a leader, and two view changes convict nobody
 
 ## Speed
 
