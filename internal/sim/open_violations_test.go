@@ -87,3 +87,22 @@ func TestRestartBesideWithheldVotesReplacesNoLeader(t *testing.T) {
 	}
 	require.ExpectFailure(t, "2 members have led", err)
 }
+
+// The leader is that of TestLeaderThatIsAlwaysNearlyLateMeetsItsBound. Its allies withhold the gateways' calls, beside ten floods.
+func TestLateLeaderBesideFloodsMeetsItsBoundInAnIncident(t *testing.T) {
+	t.Parallel()
+	strategy := makeIncident("even", false, censoredInline, Tactic{Action: actionCensor, DelayMs: 150}, withheldVotes,
+		Tactic{Action: "withhold", Messages: []string{"Cut"}, To: "last_f"}, neverComplaining, makeFlood(2000, 0, 1)[0])
+	expectFailureAtSomeSeed(t, "the bound for 1 Byzantine leaders is 1.2s", 1, func(seed uint64) error {
+		strategy.Seed = seed
+		r := newLivenessRun(strategy, Trace{})
+		r.startCouncil()
+		r.startAttack()
+		r.runFor(2500 * time.Millisecond)
+		if r.result.Violation != nil {
+			t.Fatal(r.result.Violation)
+		}
+		r.scoreWaitingCalls()
+		return openViolation{ClassOneLeader, "the bound for"}.findIn(&r.outcome)
+	})
+}
