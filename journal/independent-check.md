@@ -332,3 +332,17 @@ They were of the four busiest engineers. The report's examples are of the hostil
 The slowest one was restarted again after 21 s, and then downloaded the whole log of 2.9 million entries before it voted. The others are not traced, and their times may also include a further fault.
 
 The check of this record took over 8 minutes and 20 GB on 8 cores.
+
+## Two short runs on separate machines
+
+Seed 18148 ran for 180 s with `--rounds 8 --round-duration 20s --batch-faults` and `--rate 2000`, once on `c0ac8b2a` and once after the client's timeout for copies. Every call got an answer, no correct leader was replaced, and the coverage was met.
+Only P7 had violations, of three causes.
+
+| Run | Violations | Cause |
+|---|---|---|
+| First | 2, of 5.6 and 5.9 s | The checker timed the refusal of an expired principal's altered retry, for which a client waits 5 s for a withholding member. It no longer times a refused request. |
+| First | 194 in the seconds 4 and 5, of up to 1.8 s | Sampled calls spent up to 570 ms in the client's own verification, and 600 ms in its window. The load process lagged by up to 350 ms in that run. |
+| Second | 1,063 in the seconds 0 to 2, of up to 2.4 s | The load process lagged by 315 to 593 ms in those seconds, and sampled calls spent up to 1.2 s in the client's verification. |
+
+The attacker's floods run in the honest clients' process. At the start it also derived 5,000 keys, and collected its small heap very often. It now derives them before the start, and collects as rarely as the lab's load.
+That is a guess from the lag, and no profile shows it. If the lag stays, the attacker needs a process of its own.

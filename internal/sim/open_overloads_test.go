@@ -16,7 +16,9 @@ func runSlowOverload(t *testing.T, isLight bool, urgentRate int) stressCase {
 		Stress: &Stress{CPUPercent: maxCPUPercent, PeakRates: []int{7500}, UrgentRate: urgentRate},
 	}, *stressSeed)
 	c.runFor(c.loadEndsAt + recoveryBound + c.getCallTimeout() - c.now)
-	require.Equal(t, "the view", c.status.View, 0)
+	if c.result.Violation != nil {
+		t.Fatal(c.result.Violation)
+	}
 	return c
 }
 

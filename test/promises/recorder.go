@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -84,6 +86,9 @@ func recordRun(ctx context.Context, directory, recordPath string, startAt time.T
 	if err := errors.Join(r.connectClients(r.council, slog.Default()), r.hostile.connectClients(r.council, nil)); err != nil {
 		return err
 	}
+	// The honest clients share this process, so its own work must not delay their first calls.
+	getSigners()
+	defer debug.SetGCPercent(debug.SetGCPercent(lab.LoadGCPercent))
 	if time.Now().After(startAt) {
 		return fmt.Errorf("the start time %s has passed", startAt.Format(time.RFC3339))
 	}
