@@ -168,4 +168,4 @@ That is harmless: none of its votes is read, so an equivocation has no effect to
 ### Urgent requests
 
 In a simulated overload by gateways, urgent requests waited up to 0.9 s on members that are twice slower, and 2.6 s on members that are five times slower. They have the first turn in a block, but wait for the API port
-and for the eight full blocks ahead. With a thousand light clients at seven such members, they waited 6 s or failed. Fewer blocks in flight would need a longer interval between cuts, for which the leader's deadline has no room. That is still open.
+and for the eight full blocks ahead. With a thousand light clients at seven such members, they waited 6 s or failed. Fewer blocks in flight would need a longer interval between cuts, for which the leader's deadline has no room. That is still open: `TestUrgentRequestsMeetTheirBoundInAnOverloadOfSlowMembers` is an expected failure.

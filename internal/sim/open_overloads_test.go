@@ -35,7 +35,9 @@ func TestOverloadByLightClients(t *testing.T) {
 		require.ExpectFailure(t, "0.7 of the gateways' goodput is", checkAtMost("0.7 of the gateways' goodput", gatewayGoodput*7/10, light.measureGoodput()))
 	})
 	t.Run("recovery", func(t *testing.T) {
-		calls := filter(light.load.calls, func(sent *call) bool { return sent.sentAt >= light.loadEndsAt && sent.sentAt < light.loadEndsAt+recoveryBound })
+		calls := filter(light.load.calls, func(sent *call) bool {
+			return sent.sentAt >= light.loadEndsAt && sent.sentAt < light.loadEndsAt+recoveryBound
+		})
 		require.ExpectFailure(t, "the number of failed calls is", checkAtMost("the number of failed calls", light.summarizeWaits("after the load", calls).failedCount, 0))
 	})
 }

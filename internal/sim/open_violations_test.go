@@ -88,21 +88,22 @@ func TestRestartBesideWithheldVotesReplacesNoLeader(t *testing.T) {
 	require.ExpectFailure(t, "2 members have led", err)
 }
 
-// The leader is that of TestLeaderThatIsAlwaysNearlyLateMeetsItsBound. Its allies withhold the gateways' calls, beside ten floods.
-func TestLateLeaderBesideFloodsMeetsItsBoundInAnIncident(t *testing.T) {
+// The leader names each manifest 200 ms late, keeps its cuts from f members, and seals. Its allies withhold calls, beside ten floods.
+func TestLeaderThatCombinesAttacksMeetsItsBoundInAnIncident(t *testing.T) {
 	t.Parallel()
-	strategy := makeIncident("even", false, censoredInline, Tactic{Action: actionCensor, DelayMs: 150}, withheldVotes,
-		Tactic{Action: "withhold", Messages: []string{"Cut"}, To: "last_f"}, neverComplaining, makeFlood(2000, 0, 1)[0])
-	expectFailureAtSomeSeed(t, "the bound for 1 Byzantine leaders is 1.2s", 1, func(seed uint64) error {
+	strategy := makeIncident("even", true, censoredInline, Tactic{Action: actionCensor, DelayMs: 200}, withheldVotes,
+		Tactic{Action: "withhold", Messages: []string{"Cut"}, To: "last_f"}, neverComplaining, makeFlood(2000, 0, 1)[0], Tactic{Action: "seal", IntervalMs: 700})
+	expected := openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders is 1.2s"}
+	expectFailureAtSomeSeed(t, expected.reason, 1, func(seed uint64) error {
 		strategy.Seed = seed
 		r := newLivenessRun(strategy, Trace{})
 		r.startCouncil()
 		r.startAttack()
-		r.runFor(2500 * time.Millisecond)
+		// RunStrategy would go on for 25 s, to prove the p99 of a leader that stays.
+		r.runUntil(3*time.Second, func() bool { return expected.findIn(&r.outcome) != nil })
 		if r.result.Violation != nil {
 			t.Fatal(r.result.Violation)
 		}
-		r.scoreWaitingCalls()
-		return openViolation{ClassOneLeader, "the bound for"}.findIn(&r.outcome)
+		return expected.findIn(&r.outcome)
 	})
 }

@@ -10,6 +10,7 @@ The client trusted a long delay for a second before it asked again, and so copie
 **Cost.** A client whose calls outlast the end of a stall by 100 ms, and are over 500 ms old, sends up to four more queries to each member that had reported it.
 
 **Remainder.** A call that is withheld at the start of a long stall still waits for the stall and then for its copy. That is the known issue of [a call that waits for the council's delay twice](../../withheld-calls.md).
+With the timeout for copies, `withheld-calls-beside-a-restart-and-a-bad-leader` still missed its bound at 3 of 28 other seeds and rates, by up to 63 ms. That is too rare for an expected failure.
 
 **Test.** `TestCallWithheldInAStallIsCopiedSoonAfterItsBacklog`.
 
