@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -230,11 +231,14 @@ func newEvidenceVerifyCommand() *cobra.Command {
 				return err
 			}
 			report, err := newEvidenceReport(council, evidence)
-			if err == nil && !report.IsKeyCurrent {
-				err = report.applyCertificate(council, evidence, getEvidenceCertificatePath(arguments[0]))
-			}
 			if err != nil {
 				return err
+			}
+			if !report.IsKeyCurrent {
+				// The evidence is valid without its certificate, which may be of a membership that council lacks.
+				if err := report.applyCertificate(council, evidence, getEvidenceCertificatePath(arguments[0])); err != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "warning: the certificate does not date the evidence: %s\n", codec.EscapeText(err.Error()))
+				}
 			}
 			return printResult(command, report, report.print)
 		},

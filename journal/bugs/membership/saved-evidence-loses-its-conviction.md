@@ -9,4 +9,6 @@
 **Fix.** `evidence list --out` saves the entry's certificate beside the file, and `evidence verify` reads it. A certificate of the current membership convicts. One of a retired membership gives `LOGGED`, and names the command that renews it.
 Letting that convict too would let a leaked quorum of retired keys accuse any former member.
 
+The first version exited 1 for valid evidence if it could not verify the certificate, as with one of a later membership. A model that tested it found that. It is now a warning, and the verdict stays `RETIRED KEY`.
+
 **Test.** `TestScripts/evidence`.
