@@ -69,6 +69,8 @@ type Council struct {
 	path        string
 	// isFromFile is true for the result of ParseCouncil, and for the councils that follow it.
 	isFromFile bool
+	// sourcePath is the Path of the council that this one follows, or its own.
+	sourcePath string
 }
 
 // NewCouncil validates genesis and returns the council that it starts.
@@ -129,7 +131,7 @@ func (c *Council) Follow(transitions ...Transition) (*Council, error) {
 			return nil, err
 		}
 		if next == c {
-			next = &Council{id: c.id, genesis: c.genesis, transitions: slices.Clone(c.transitions), isFromFile: c.isFromFile}
+			next = &Council{id: c.id, genesis: c.genesis, transitions: slices.Clone(c.transitions), isFromFile: c.isFromFile, sourcePath: c.sourcePath}
 		}
 		next.transitions = append(next.transitions, transition)
 	}

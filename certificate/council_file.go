@@ -42,6 +42,7 @@ func LoadCouncil(path string) (*Council, error) {
 		return nil, fmt.Errorf("council file %s: %w", path, err)
 	}
 	council.path, err = filepath.Abs(path)
+	council.sourcePath = council.path
 	return council, err
 }
 

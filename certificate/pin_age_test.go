@@ -56,6 +56,7 @@ func TestVerifierRefusesACouncilFileThatIsNotConfirmed(t *testing.T) {
 		require.Value(pinfile.Store(path, rotated, time.Now()))
 		checkVerification(retired, certificate.ErrSupersededMembership)
 		checkVerification(latest, nil)
+		require.NoError(t, certificate.NewVerifier(require.Value(pinned.Follow(rotated.Transitions()...))).Verify(latest))
 	})
 }
 

@@ -52,7 +52,7 @@ func (v *Verifier) loadStored(path string, last *fileCheck) (_ *Council, size in
 	return last.stored, last.size
 }
 
-// NewVerifier returns a verifier that trusts council. If that is from LoadCouncil, Verify fails with ErrStalePin once
+// NewVerifier returns a verifier that trusts council. If that is from LoadCouncil, or follows one that is, Verify fails with ErrStalePin once
 // the file has not been confirmed for DefaultMaxPinAge. `bulwark council update` renews it, and a running verifier follows the file within a second.
 // A council from ParseCouncil has no confirmation, so its age is that of its latest membership. A caller that has a
 // Confirmation checks it with Council.FindConfirmationTime, and passes NoMaxPinAge.
@@ -73,7 +73,7 @@ func (v *Verifier) CheckPinAge() error {
 	if !v.pinned.isFromFile || v.maxPinAge == NoMaxPinAge {
 		return nil
 	}
-	path, last, now := v.pinned.Path(), v.fileCheck.Load(), TimestampOf(time.Now())
+	path, last, now := v.pinned.sourcePath, v.fileCheck.Load(), TimestampOf(time.Now())
 	if last != nil && now < last.staleAt && now.Sub(last.checkedAt).Abs() < fileCheckInterval {
 		return nil
 	}
@@ -87,6 +87,9 @@ func (v *Verifier) CheckPinAge() error {
 	confirmation := LoadConfirmation(path) // first, because an update writes it last
 	stored, size := v.loadStored(path, last)
 	staleAt := stored.FindConfirmationTime(confirmation, maxConfirmationLead).Add(v.maxPinAge)
+	if followedAt := v.pinned.FindConfirmationTime(Confirmation{}, maxConfirmationLead); followedAt.Add(v.maxPinAge).After(staleAt) { // the caller has followed a later change
+		staleAt = followedAt.Add(v.maxPinAge)
+	}
 	if last != nil && last.staleAt.Time().After(staleAt) { // a copy in progress does not undo a confirmation
 		staleAt = last.staleAt.Time()
 	}

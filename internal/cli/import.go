@@ -85,7 +85,11 @@ func (f *importFlags) fetchCheckedRegistry(s *session) (*roster.Registry, error)
 	if err := f.imported.Check(registry); err != nil {
 		return nil, err
 	}
-	printPolicyWarnings(s.command.ErrOrStderr(), f.imported.ListRotaWarnings(registry))
+	suspensions, err := listLeaverSuspensions(f.imported.Changes, registry, f.leaverRoles)
+	if err != nil {
+		return nil, err
+	}
+	printPolicyWarnings(s.command.ErrOrStderr(), f.imported.ListRotaWarnings(withSuspensions(registry, suspensions)))
 	return registry, nil
 }
 

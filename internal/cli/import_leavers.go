@@ -39,3 +39,15 @@ func listLeaverSuspensions(imported certificate.ChangeSet, registry *roster.Regi
 	}
 	return suspensions, nil
 }
+
+// withSuspensions returns a copy of registry in which the principals of suspensions are suspended.
+func withSuspensions(registry *roster.Registry, suspensions certificate.ChangeSet) *roster.Registry {
+	next := *registry
+	next.Principals = maps.Clone(registry.Principals)
+	for _, suspension := range suspensions {
+		principal := next.Principals[suspension.Name]
+		principal.Status = client.PrincipalSuspended
+		next.Principals[suspension.Name] = principal
+	}
+	return &next
+}

@@ -8,4 +8,6 @@
 
 **Fix.** Such a row passes if the rota also has a shift of that role that has not ended. That shift passes only for a principal without the permanent role, which no export of the staff has.
 
-**Test.** Two rows of the table in `internal/provision/roster/registry_test.go`.
+The warning that a shift would lack a holder also missed those whom the same import suspends with `--suspend-missing`. It now sees those suspensions.
+
+**Tests.** `TestRowWithoutItsApparentEffectIsRefused` and `import_leavers.txtar`.

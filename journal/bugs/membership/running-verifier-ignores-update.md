@@ -8,4 +8,6 @@
 
 **Fix.** It checks the file's size and its confirmation once a second, and parses the file when the size has changed. A verifier with `NoMaxPinAge` still reads no file, since its caller decides which changes to follow.
 
-**Test.** `TestRunningVerifierFollowsAnUpdateOfItsFile`.
+A council that had followed a change also lost its file, so its verifier became stale after 30 days however often that was confirmed. It now keeps the path.
+
+**Tests.** `TestRunningVerifierFollowsAnUpdateOfItsFile` and `TestVerifierRefusesACouncilFileThatIsNotConfirmed`.
