@@ -52,9 +52,9 @@ func (r *Router) RecordAnswer(a *Attempt, answer Answer, now time.Time) (values 
 	switch {
 	case answer.Claim != ClaimNothing:
 		a.claimed = answer
-		values = listAgreedValues(a)
+		values = r.listAgreedValues(a)
 		isFinal = len(values) >= r.countRequiredMembers(answer.Claim.NeedsQuorum())
-		call.countAgreement()
+		r.countAgreement(call)
 		r.recordService(a, now)
 	case answer.Err == nil:
 		values, isFinal = []any{answer.Value}, true
@@ -105,13 +105,13 @@ func (r *Router) continueCall(call *Call, now time.Time) {
 }
 
 // countAgreement finds the largest group of equal claims. A member that is asked again may have changed its claim.
-func (c *Call) countAgreement() {
+func (r *Router) countAgreement(c *Call) {
 	c.agreedCount, c.agreedClaim = 0, ClaimNothing
 	for _, a := range c.attempts {
 		if a.claimed.Claim == ClaimNothing || a.claimed.Claim == c.agreedClaim {
 			continue
 		}
-		if count := len(listAgreedValues(a)); count > c.agreedCount {
+		if count := len(r.listAgreedValues(a)); count > c.agreedCount {
 			c.agreedCount, c.agreedClaim = count, a.claimed.Claim
 		}
 	}
@@ -119,11 +119,15 @@ func (c *Call) countAgreement() {
 
 // listAgreedValues returns the value of each member that has made the claim of a. A claim
 // counts until its member makes another, since it shows that member's state after the call began.
-func listAgreedValues(a *Attempt) (values []any) {
+// That of a removed member does not count, since a quorum of the new membership must consist of its members.
+func (r *Router) listAgreedValues(a *Attempt) (values []any) {
 	// A member whose key was rotated during the call has two endpoints.
 	var members []certificate.MemberID
 	for _, other := range a.call.attempts {
 		isEqual := other.claimed.Claim == a.claimed.Claim && (other.claimed.Err == nil) == (a.claimed.Err == nil)
+		if isEqual && other.endpoint.isRemoved {
+			_, isEqual = r.membership.Find(other.endpoint.member.ID)
+		}
 		if id := other.endpoint.member.ID; isEqual && !slices.Contains(members, id) {
 			values, members = append(values, other.claimed.Value), append(members, id)
 		}

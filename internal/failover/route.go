@@ -30,7 +30,9 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 	for ; missingCount > 0 && !r.isClosed; missingCount-- {
 		if e := r.chooseEndpoint(call, now); e != nil {
 			r.sendAttempt(call, e, now)
-		} else if !r.repeatAttempt(call, now) {
+		} else if call.hasConflictingClaims() && r.repeatAllAttempts(call, now) {
+			break
+		} else if call.hasConflictingClaims() || !r.repeatAttempt(call, now) {
 			r.unroutedAt = now
 			return selectEarlierTime(dueAt, now.Add(timelyLatency))
 		}
@@ -75,7 +77,8 @@ func (c *Call) countShedAttempts() (count int) {
 func (r *Router) countMissingAttempts(call *Call, now time.Time) (missingCount int, dueAt time.Time) {
 	missingCount = 1
 	if call.needsAgreement() {
-		missingCount = r.countRequiredClaims(call) - call.agreedCount
+		// Only an answer ends a call, so it needs one more even if a membership change has lowered the required number.
+		missingCount = max(r.countRequiredClaims(call)-call.agreedCount, 1)
 	}
 	overdueCount, overdueSite, hasSeveralSites := 0, "", false
 	for _, a := range call.attempts {
@@ -185,8 +188,7 @@ func (r *Router) chooseEndpoint(call *Call, now time.Time) (best *Endpoint) {
 func (r *Router) repeatAttempt(call *Call, now time.Time) bool {
 	var oldest *Attempt
 	for _, a := range call.attempts {
-		e := a.endpoint
-		isDue := a.isFinished && !now.Before(a.getRepeatTime()) && !e.isRemoved && r.canAsk(e, now) && e.repeats.hasRoom(call.principal, 1, now)
+		isDue := r.canRepeat(a, now) && !now.Before(a.getRepeatTime())
 		if isDue && (oldest == nil || a.sentAt.Before(oldest.sentAt)) {
 			oldest = a
 		}
@@ -196,6 +198,30 @@ func (r *Router) repeatAttempt(call *Call, now time.Time) bool {
 	}
 	oldest.endpoint.repeats.admit(r.sendAttempt(call, oldest.endpoint, now), now)
 	return true
+}
+
+// canRepeat reports whether a has ended, and its member can take it again.
+func (r *Router) canRepeat(a *Attempt, now time.Time) bool {
+	e := a.endpoint
+	return a.isFinished && !e.isRemoved && r.canAsk(e, now) && e.repeats.hasRoom(a.call.principal, 1, now)
+}
+
+// hasConflictingClaims reports a read to which members have given different answers.
+func (c *Call) hasConflictingClaims() bool {
+	isDifferent := func(a *Attempt) bool { return a.claimed.Claim != ClaimNothing && a.claimed.Claim != c.agreedClaim }
+	return !c.isSubmission() && c.agreedCount > 0 && slices.ContainsFunc(c.attempts, isDifferent)
+}
+
+// repeatAllAttempts asks all members again at one moment, once all are due, and reports whether it has. If the
+// state changes often, members that are asked one after another never agree, and none repeats an earlier claim.
+func (r *Router) repeatAllAttempts(call *Call, now time.Time) (hasRepeated bool) {
+	if slices.ContainsFunc(call.attempts, func(a *Attempt) bool { return r.canRepeat(a, now) && now.Before(a.getRepeatTime()) }) {
+		return false
+	}
+	for r.repeatAttempt(call, now) {
+		hasRepeated = true
+	}
+	return hasRepeated
 }
 
 // getRepeatTime returns the time from which a member that has answered may be asked again.
