@@ -63,6 +63,8 @@ type Ledger struct {
 	snapshotMutex sync.Mutex
 	// savedDigestIndex identifies the stored snapshot, and is 0 if there is no usable one.
 	savedDigestIndex uint64
+	// isSnapshotWriteCanceled is set by CancelSnapshotWrites.
+	isSnapshotWriteCanceled atomic.Bool
 
 	// These belong to DeleteExpired. baseIndex is the first entry that base needs.
 	expiry    certifiedExpiry

@@ -62,7 +62,7 @@ func (l *Ledger) putKeptSnapshot(kept logstore.KeptSnapshot, header state.Snapsh
 	if _, err := l.Sync(); err != nil { // the digest entry must be durable first
 		return err
 	}
-	return l.Store.PutSnapshot(kept, write)
+	return l.Store.PutSnapshot(kept, l.makeCancelable(write))
 }
 
 // NeedsKeptSnapshot reports whether a peer's snapshot fills an interval, or is a later base than this ledger has.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -127,9 +128,36 @@ func (l *Ledger) SaveSnapshot() error {
 		}
 		return snapshot.EncodeTo(output)
 	}
-	if err := disk.StreamFileInParts(l.fileSystem, filepath.Join(l.directory, SnapshotName), write, segment.MaxUnsyncedBytes); err != nil {
+	if err := disk.StreamFileInParts(l.fileSystem, filepath.Join(l.directory, SnapshotName), l.makeCancelable(write), segment.MaxUnsyncedBytes); err != nil {
 		return fmt.Errorf("store the snapshot at log size %d: %w", snapshot.LogSize, err)
 	}
 	l.savedDigestIndex = digestIndex
 	return nil
+}
+
+// CancelSnapshotWrites makes the running and all later writes of a snapshot fail with context.Canceled, and leave the
+// stored files as they were. A large state needs hundreds of fsyncs, which would delay a shutdown. It is safe for concurrent use.
+func (l *Ledger) CancelSnapshotWrites() { l.isSnapshotWriteCanceled.Store(true) }
+
+// makeCancelable returns write, with a check for CancelSnapshotWrites before each part.
+func (l *Ledger) makeCancelable(write func(io.Writer) error) func(io.Writer) error {
+	return func(output io.Writer) error { return write(cancelableWriter{output, l}) }
+}
+
+type cancelableWriter struct {
+	output io.Writer
+	ledger *Ledger
+}
+
+func (w cancelableWriter) Write(data []byte) (writtenCount int, err error) {
+	for part := range slices.Chunk(data, segment.MaxUnsyncedBytes) {
+		if w.ledger.isSnapshotWriteCanceled.Load() {
+			return writtenCount, context.Canceled
+		}
+		count, err := w.output.Write(part)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
 }

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -22,6 +23,8 @@ import (
 type syncMeter struct {
 	disk.OS
 	maxSyncedSize int
+	// onSync, unless nil, is called before each fsync of a snapshot.
+	onSync func()
 }
 
 type meteredFile struct {
@@ -46,12 +49,14 @@ func (f *meteredFile) WriteAt(data []byte, offset int64) (int, error) {
 func (f *meteredFile) Sync() error {
 	f.meter.maxSyncedSize = max(f.meter.maxSyncedSize, f.unsyncedSize)
 	f.unsyncedSize = 0
+	if f.meter.onSync != nil {
+		f.meter.onSync()
+	}
 	return f.File.Sync()
 }
 
-// A large allocation or fsync stalls the consensus goroutine, on all members at the same time.
-func TestSnapshotTasksHoldOnlyASmallPartOfTheState(t *testing.T) {
-	const minStateSize, maxAllocatedSize = 3 << 20, 3 << 19
+// openLargeLedger returns a ledger with a certified snapshot of over 3 MiB, which it has not stored.
+func openLargeLedger(t *testing.T, meter *syncMeter) *ledger.Ledger {
 	h := ledgertest.NewHistoryWithPolicy(t, 4, `@reviewers("2 engineer") @review_period("1h") permit (principal, action, resource);`)
 	largeContext := require.Value(certificate.NewContext(map[string]any{"data": strings.Repeat("x", 32000)}))
 	for index := range 120 {
@@ -63,12 +68,19 @@ func TestSnapshotTasksHoldOnlyASmallPartOfTheState(t *testing.T) {
 	for range 40 {
 		h.CommitBlockAfter(10 * time.Second)
 	}
-	meter := new(syncMeter)
 	local := require.Value(ledger.Open(meter, t.TempDir(), h.Genesis, h.GenesisEntries, ledger.Options{Store: h.Source.Options().Store, SnapshotLag: ledgertest.NoSnapshotLag}))
 	for _, run := range h.Runs {
 		require.NoError(t, local.Apply(run))
 	}
 	require.Value(local.Sync())
+	return local
+}
+
+// A large allocation or fsync stalls the consensus goroutine, on all members at the same time.
+func TestSnapshotTasksHoldOnlyASmallPartOfTheState(t *testing.T) {
+	const minStateSize, maxAllocatedSize = 3 << 20, 3 << 19
+	meter := new(syncMeter)
+	local := openLargeLedger(t, meter)
 	_, digestIndex := local.Machine.LatestSnapshot()
 	server := NewServer(local, DefaultServeRate)
 	for _, task := range []struct {
@@ -97,5 +109,30 @@ func TestSnapshotTasksHoldOnlyASmallPartOfTheState(t *testing.T) {
 	}
 	if meter.maxSyncedSize == 0 || meter.maxSyncedSize > segment.MaxUnsyncedBytes {
 		t.Errorf("the largest fsync of a snapshot covered %d bytes, expected 1 to %d", meter.maxSyncedSize, segment.MaxUnsyncedBytes)
+	}
+}
+
+func TestCanceledSnapshotWriteEndsWithinOnePart(t *testing.T) {
+	for name, write := range map[string]func(*ledger.Ledger) error{
+		"save": (*ledger.Ledger).SaveSnapshot,
+		"keep": (*ledger.Ledger).KeepSnapshot,
+		"keep a peer's": func(local *ledger.Ledger) error {
+			snapshot, digestIndex := local.Machine.LatestSnapshot()
+			return local.PutKeptSnapshot(&ledger.SnapshotFile{DigestIndex: digestIndex, Data: snapshot.Encode()})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			meter, syncCount := new(syncMeter), 0
+			local := openLargeLedger(t, meter)
+			meter.onSync = func() { syncCount++; local.CancelSnapshotWrites() }
+			if err := write(local); !errors.Is(err, context.Canceled) {
+				t.Errorf("the write returned %v, expected context.Canceled", err)
+			}
+			require.Equal(t, "the number of fsyncs", syncCount, 1)
+			require.Equal(t, "the number of kept snapshots", len(local.Store.ListSnapshots()), 0)
+			if _, err := local.ReadSnapshot(); err == nil {
+				t.Error("the canceled write has stored a snapshot")
+			}
+		})
 	}
 }
