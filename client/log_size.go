@@ -3,31 +3,38 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// fetchCertifiedLogSize returns a log size that includes every entry that was certified
-// before the call. It is 0 if the members run an earlier release, which reports none.
+// fetchCertifiedLogSize returns the log size of fetchCertifiedTip.
 func (c *Client) fetchCertifiedLogSize(ctx context.Context, signer Signer) (uint64, error) {
+	tip, err := c.fetchCertifiedTip(ctx, signer)
+	return tip.LogSize, err
+}
+
+// fetchCertifiedTip returns the header of a log that includes every entry that was certified
+// before the call. It is zero if the members run an earlier release, which reports none.
+func (c *Client) fetchCertifiedTip(ctx context.Context, signer Signer) (tip certificate.Header, err error) {
 	plan := queryPlan{needsAgreement: true, expectsAbsence: true}
-	logSizes, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (uint64, claim, error) {
+	headers, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*certificate.CertifiedHeader, claim, error) {
 		response, err := e.getService().GetIdentity(ctx, &bulwarkv1.GetIdentityRequest{})
 		if err != nil {
-			return 0, claimNothing, err
+			return nil, claimNothing, err
 		}
 		header, err := c.readCouncil(nil, response.GetCertifiedHeader())
 		if header == nil || err != nil {
-			return 0, claimAbsence, err
+			return nil, claimAbsence, err
 		}
-		return header.Header.LogSize, claimAbsence, c.verifyMemberHeader(ctx, e, header)
+		return header, claimAbsence, c.verifyMemberHeader(ctx, e, header)
 	})
-	if err != nil {
-		return 0, err
+	for _, header := range headers {
+		if header != nil && header.Header.Height >= tip.Height {
+			tip = header.Header
+		}
 	}
-	return slices.Max(logSizes), nil
+	return tip, err
 }
 
 // verifyMemberHeader asks e for its transitions if header is of an unknown membership.

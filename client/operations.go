@@ -4,10 +4,15 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
+
+// initialPageTimeout is the time for which members keep the leases of a block.
+const initialPageTimeout = 5 * time.Second
 
 // ActiveOperation is a lease or a freeze in force. It also covers the descendants of Resource.
 type ActiveOperation struct {
@@ -33,9 +38,7 @@ func (c *Client) listOperations(ctx context.Context, signer Signer, prefix strin
 	operations := []ActiveOperation{}
 	for startName := ""; ; {
 		message := &bulwarkv1.ListOperationsRequest{StartName: startName, Prefix: prefix, ListsFreezes: listsFreezes}
-		response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListOperationsResponse, error) {
-			return e.getService().ListOperations(ctx, message)
-		})
+		response, err := c.fetchOperations(ctx, signer, message)
 		if err != nil {
 			return nil, err
 		}
@@ -47,6 +50,28 @@ func (c *Client) listOperations(ctx context.Context, signer Signer, prefix strin
 		startName = response.GetNextName()
 		if startName == "" {
 			return operations, nil
+		}
+	}
+}
+
+// fetchOperations reads a page as of one recent block, since leases can change with every block and a quorum
+// is seldom at one height. Members that no longer have that block's version answer from their tips, so a timeout selects a later block.
+func (c *Client) fetchOperations(ctx context.Context, signer Signer, message *bulwarkv1.ListOperationsRequest) (*bulwarkv1.ListOperationsResponse, error) {
+	for timeout := initialPageTimeout; ; timeout *= 2 {
+		tip, err := c.fetchCertifiedTip(ctx, signer)
+		if err != nil {
+			return nil, err
+		}
+		pinned := proto.CloneOf(message)
+		pinned.BlockTimeUs = int64(tip.Time)
+		pageCtx, cancel := context.WithTimeout(ctx, timeout)
+		response, err := readAgreed(pageCtx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListOperationsResponse, error) {
+			return e.getService().ListOperations(ctx, pinned)
+		})
+		hasTimedOut := err != nil && pageCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if !hasTimedOut {
+			return response, err
 		}
 	}
 }

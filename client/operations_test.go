@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,5 +31,34 @@ func TestListOfLeasesSpansPagesAndOmitsExpiredOnes(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 		require.Equal(t, "the number of leases after the expiry", len(require.Value(c.ListLeases(apitest.NewContext(t), reader, ""))), 1)
+	})
+}
+
+// The one-way delays to the sites differ by more than a block, so no quorum ever has the same tip.
+func TestListOfLeasesEndsWhileEveryBlockChangesThem(t *testing.T) {
+	apitest.Run(t, 5, func(t *testing.T, council *apitest.Council) {
+		const acquisitionInterval, acquisitionCount, listCount = 5 * time.Millisecond, 400, 5
+		c, writer := council.Connect(client.Options{}), council.Connect(client.Options{})
+		var group sync.WaitGroup
+		defer group.Wait()
+		var certifiedCount atomic.Int64
+		for index := range acquisitionCount {
+			group.Go(func() {
+				time.Sleep(time.Duration(index) * acquisitionInterval)
+				request := certificate.Request{Action: "lease.acquire", Resource: fmt.Sprintf("pump/east/%04d", index)}
+				if result, err := writer.Submit(apitest.NewContext(t), apitest.NewSigner("eng-0000"), request); err != nil || result.Entry.Decision.Outcome != certificate.OutcomeApproved {
+					t.Errorf("the lease of %s is not approved: %v", request.Resource, err)
+				}
+				certifiedCount.Add(1)
+			})
+		}
+		time.Sleep(300 * time.Millisecond)
+		for range listCount {
+			minCount := int(certifiedCount.Load())
+			leases := require.Value(c.ListLeases(apitest.NewContext(t), apitest.NewSigner("eng-0001"), ""))
+			if len(leases) < minCount || len(leases) == acquisitionCount {
+				t.Fatalf("the list has %d leases, expected at least the %d certified ones, and an answer before all %d are acquired", len(leases), minCount, acquisitionCount)
+			}
+		}
 	})
 }

@@ -16,21 +16,31 @@ type ActiveOperation struct {
 	ExpiresAt  certificate.Timestamp
 }
 
-// IterateOperations iterates in name order over the leases or the freezes, as kind says, on the resources from startName on that start with prefix.
-func (d *Directory) IterateOperations(kind certificate.EffectKind, prefix, startName string) iter.Seq[ActiveOperation] {
+// Operations holds the leases and the freezes after one block. It is immutable.
+type Operations struct {
+	time    certificate.Timestamp
+	leases  table[lease]
+	freezes table[freeze]
+}
+
+// GetOperations returns the leases and the freezes of d.
+func (d *Directory) GetOperations() Operations { return Operations{d.time, d.leases, d.freezes} }
+
+// Iterate iterates in name order over the leases or the freezes, as kind says, on the resources from startName on that start with prefix.
+func (o Operations) Iterate(kind certificate.EffectKind, prefix, startName string) iter.Seq[ActiveOperation] {
 	return func(yield func(ActiveOperation) bool) {
 		visit := func(operation ActiveOperation) bool {
-			return operation.Resource < startName || operation.ExpiresAt <= d.time || yield(operation)
+			return operation.Resource < startName || operation.ExpiresAt <= o.time || yield(operation)
 		}
 		if kind == certificate.EffectLease {
-			for resource, held := range d.leases.scan(prefix) {
+			for resource, held := range o.leases.scan(prefix) {
 				if !visit(ActiveOperation{resource, held.value.holder.Value(), held.value.startIndex, held.expiry}) {
 					return
 				}
 			}
 			return
 		}
-		for resource, frozen := range d.freezes.scan(prefix) {
+		for resource, frozen := range o.freezes.scan(prefix) {
 			if !visit(ActiveOperation{resource, "", frozen.value.startIndex, frozen.expiry}) {
 				return
 			}

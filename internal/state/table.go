@@ -38,6 +38,8 @@ type trees[V any] struct {
 	// reservedCounts each of those principals to their number of rows.
 	owners         btree.Map[string, string]
 	reservedCounts btree.Map[string, int]
+	// writeCount counts the calls of put and remove in this process. It is no part of the state.
+	writeCount int
 }
 
 type row[V any] struct {
@@ -84,6 +86,13 @@ func (t *table[V]) countRows() int {
 	return t.trees.byKey.Len()
 }
 
+func (t *table[V]) countWrites() int {
+	if t.trees == nil {
+		return 0
+	}
+	return t.trees.writeCount
+}
+
 // get returns the row of key unless it has expired at now.
 func (t *table[V]) get(key string, now certificate.Timestamp) (row[V], bool) {
 	if t.trees != nil {
@@ -99,6 +108,7 @@ func (t *table[V]) put(key string, value V, expiry certificate.Timestamp) {
 		t.minExpiry = expiry
 	}
 	trees, expiryKey := t.ensureOwned(), makeExpiryKey(expiry, key)
+	trees.writeCount++
 	if previous, ok := trees.byKey.Set(expiryKey[expirySize:], row[V]{value, expiry}); ok {
 		trees.byExpiry.Delete(makeExpiryKey(previous.expiry, key))
 	}
@@ -107,6 +117,7 @@ func (t *table[V]) put(key string, value V, expiry certificate.Timestamp) {
 
 func (t *table[V]) remove(key string) {
 	trees := t.ensureOwned()
+	trees.writeCount++
 	if previous, ok := trees.byKey.Delete(key); ok {
 		trees.releaseRow(key)
 		trees.byExpiry.Delete(makeExpiryKey(previous.expiry, key))

@@ -3592,7 +3592,10 @@ type ListOperationsRequest struct {
 	// Selects the resources whose names start with it.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Selects the freezes in place of the leases.
-	ListsFreezes  bool `protobuf:"varint,4,opt,name=lists_freezes,json=listsFreezes,proto3" json:"lists_freezes,omitempty"`
+	ListsFreezes bool `protobuf:"varint,4,opt,name=lists_freezes,json=listsFreezes,proto3" json:"lists_freezes,omitempty"`
+	// Unless 0, the time of a certified block, for which the member waits. The list is as of that
+	// block if the member still has that version, for about 5 s, and otherwise as of its last block.
+	BlockTimeUs   int64 `protobuf:"varint,5,opt,name=block_time_us,json=blockTimeUs,proto3" json:"block_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3653,6 +3656,13 @@ func (x *ListOperationsRequest) GetListsFreezes() bool {
 		return x.ListsFreezes
 	}
 	return false
+}
+
+func (x *ListOperationsRequest) GetBlockTimeUs() int64 {
+	if x != nil {
+		return x.BlockTimeUs
+	}
+	return 0
 }
 
 type ListOperationsResponse struct {
@@ -4305,13 +4315,14 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"h\n" +
 	"\x15ListResourcesResponse\x122\n" +
 	"\tresources\x18\x01 \x03(\v2\x14.bulwark.v1.ResourceR\tresources\x12\x1b\n" +
-	"\tnext_name\x18\x02 \x01(\tR\bnextName\"\x90\x01\n" +
+	"\tnext_name\x18\x02 \x01(\tR\bnextName\"\xb4\x01\n" +
 	"\x15ListOperationsRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12#\n" +
-	"\rlists_freezes\x18\x04 \x01(\bR\flistsFreezes\"r\n" +
+	"\rlists_freezes\x18\x04 \x01(\bR\flistsFreezes\x12\"\n" +
+	"\rblock_time_us\x18\x05 \x01(\x03R\vblockTimeUs\"r\n" +
 	"\x16ListOperationsResponse\x12;\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1b.bulwark.v1.ActiveOperationR\n" +
