@@ -81,3 +81,65 @@ func TestReadOfAChangingStateAsksAQuorumAgainAtOneMoment(t *testing.T) {
 	})
 	require.Equal(t, "the number of equal answers", len(values), 5)
 }
+
+// runWithLiveMembers advances the clock by 1 ms. Every stream gets a report, so that no member is replaced as frozen.
+func (c *testClient) runWithLiveMembers() {
+	for _, m := range c.members {
+		if m.stream == nil {
+			continue
+		}
+		if !m.IsReady() {
+			c.MarkReady(m.stream, c.now)
+		}
+		c.ReceiveMessage(m.stream, m.loadReport, c.now)
+	}
+	c.runFor(time.Millisecond)
+}
+
+// answerSubmission gives claim from each member that has an attempt of call, except that of its attempt at silentIndex, and reports whether that has ended the call.
+func (c *testClient) answerSubmission(call *Call, claim Claim, silentIndex int) (isFinal bool) {
+	for endsAt := c.now.Add(time.Second); c.now.Before(endsAt); {
+		c.runWithLiveMembers()
+		for index, a := range slices.Clone(call.attempts) {
+			if a.isFinished || index == silentIndex {
+				continue
+			}
+			if _, isFinal := c.RecordAnswer(c.ReceiveAnswer(a.endpoint.stream, call.tag, c.now), Answer{Err: errors.New("refused"), Claim: claim}, c.now); isFinal {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// newClientWithSmallPool returns a client of four members, with f + 1 of them in its pool. Copies go to no other member.
+func newClientWithSmallPool(t *testing.T) *testClient {
+	c := newTestClient(t, "a", "b", "c", "d")
+	for _, e := range c.endpoints[2:] {
+		c.CloseStream(e.stream, ErrIdle, c.now)
+		e.isPooled = false
+	}
+	return c
+}
+
+func TestSilentMemberCannotKeepASubmissionFromItsRefusal(t *testing.T) {
+	for _, claim := range []Claim{"revoked", "expired" + ClaimAbsence} {
+		c := newClientWithSmallPool(t)
+		if call := c.startSubmission("engineer"); !c.answerSubmission(call, claim, 1) {
+			t.Errorf("the refusal %q has not ended the call within 1 s, after %d attempts", claim, len(call.attempts))
+		}
+	}
+}
+
+func TestOneFalseRefusalSendsASubmissionToNoMoreThanAQuorum(t *testing.T) {
+	for _, claim := range []Claim{"revoked", "expired" + ClaimAbsence} {
+		c := newClientWithSmallPool(t)
+		call := c.startSubmission("engineer")
+		c.runFor(time.Millisecond)
+		c.RecordAnswer(c.ReceiveAnswer(call.attempts[0].endpoint.stream, call.tag, c.now), Answer{Err: errors.New("refused"), Claim: claim}, c.now)
+		for range 1000 {
+			c.runWithLiveMembers()
+		}
+		require.Equal(t, "the number of attempts", len(call.attempts), c.membership.QuorumSize())
+	}
+}

@@ -20,7 +20,7 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 		return time.Time{}
 	}
 	missingCount, dueAt := r.countMissingAttempts(call, now)
-	if !call.isSubmission() {
+	if !call.isSubmission() || call.mayLackOnlyWithheldClaims(r.membership.FaultLimit()) {
 		if unaskedCount, timeoutAt := r.countUnaskedMembers(call); now.Before(timeoutAt) {
 			dueAt = selectEarlierTime(dueAt, timeoutAt)
 		} else {
@@ -40,7 +40,13 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 	return dueAt
 }
 
-// countUnaskedMembers returns how many more members a read needs to have its answers whatever f of them do, and the time from which it asks them.
+// mayLackOnlyWithheldClaims reports that faultLimit silent members can be all that keeps a refused submission from ending.
+// A quorum that is asked has more honest members than that, so false claims alone never take a call beyond a quorum.
+func (c *Call) mayLackOnlyWithheldClaims(faultLimit int) bool {
+	return c.agreedCount > faultLimit || c.agreedCount > 0 && !c.agreedClaim.NeedsQuorum()
+}
+
+// countUnaskedMembers returns how many more members a read or a refused submission needs to have its answers whatever f of them do, and the time from which it asks them.
 // Faulty members could otherwise fail it one after another, each just before its attempt is overdue. A read of one member may be long, and gets more time.
 func (r *Router) countUnaskedMembers(call *Call) (count int, timeoutAt time.Time) {
 	count, timeout := 1, withheldReadFactor*(max(call.plan.HedgeDelay, readTimeout)+r.GetOwnDelay())
