@@ -121,6 +121,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [enforcement-faults](enforcement-faults.md): Faults of `proxy`, `notify`, PAM and the flags
 - [quorum-reads](quorum-reads.md): Reads that omitted what the log holds
 - [stale-answers](stale-answers.md): The stale answers that the quorum reads had left
+- [listing-leases](listing-leases.md): A list of leases that change with every block
 - [statuses-and-causes](statuses-and-causes.md): The state of a lease or a freeze, the cause of a denial, and the console's search
 - [console](console.md): Keeping the console from showing stale facts
 - [runbooks](runbooks.md): The key ceremony and the rehearsed procedures

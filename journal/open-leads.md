@@ -33,7 +33,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
 - `bulwark-lab history --redeem` writes at most 57,000 entries a second on 32 cores, so no backfill or set of shards has been measured on a log of over 9 million entries, and a backfill at only one size.
 - `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
-- A listing of leases needs identical pages from a quorum, which may take many rounds while leases change quickly.
+- Released clients list leases without `block_time_us`, and so may time out while leases change quickly.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
 - `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.
 - Ten faulty senders can shrink a member's rebroadcast window (`internal/mempool/rebroadcast.go`), and one member's lasting refusal may end the pacing of a shed call.
