@@ -43,8 +43,8 @@ type apiStream struct {
 	// drawnCost is the total from the shared budgets.
 	drawnCost int
 
-	unread      []streamMessage
-	unreadCount int
+	unread                     []streamMessage
+	unreadCount, receivedCount int
 	// isReading is true from a message's arrival until its submissions are admitted or refused.
 	isReading bool
 	// current holds the submissions of that message which are yet to be screened.
@@ -167,6 +167,8 @@ func (s *apiStream) screenSubmissions() {
 		input := received.input
 		next := apiCandidate{apiTicket{s, received.tag, input, s.receivedAt}, admission.NewCandidate(input, len(input.Bytes()))}
 		isRefused := a.gate.Screen(s, &next.Candidate, earlierCosts, a.process.readClocks().Wall, a.run.getTime()) != admission.Admitted
+		s.receivedCount++
+		isRefused = isRefused || a.isWithholding() && a.run.strategy.ByzantineAPI == apiRefuse && s.receivedCount%2 == 1
 		cost += next.GetConnectionCost(s, isRefused)
 		if isRefused {
 			next.answer(apiAnswer{err: mempool.ErrOverloaded})

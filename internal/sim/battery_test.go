@@ -34,7 +34,13 @@ func addAttack(placement string, tactics ...Tactic) func(*Strategy) {
 	return func(s *Strategy) { s.Byzantine, s.Tactics = placement, append(s.Tactics, tactics...) }
 }
 
+// setIncidentLoad has hosts on which an honest request waits about as long beside floods as on the machines of a cluster run.
+func setIncidentLoad(s *Strategy) {
+	s.RequestRate, s.DeviceRate, s.Stress.CPUPercent, s.Stress.MemberCores, s.Stress.ClientCores = incidentRequestRate, incidentDeviceRate, 400, 4, 0
+}
+
 func withholdCalls(s *Strategy) { s.ByzantineAPI = apiWithhold }
+func refuseCalls(s *Strategy)   { s.ByzantineAPI = apiRefuse }
 func serveClients(s *Strategy)  { s.ByzantineAPI = apiServe }
 func addColluders(s *Strategy)  { s.Tactics = append(s.Tactics, makeFlood(3000, 0, 3)...) }
 
@@ -67,6 +73,8 @@ var batteryStrategies = map[string]*Strategy{
 	"withhold-slow-colluders":    makeBatteryStrategy(4000, slowLeader, withholdCalls, addColluders),
 	// With its redemptions, an incident exceeds the load for which waits are bounded.
 	"withhold-colluders-6000": makeBatteryStrategy(4000, setPeakRates(6000), addAttack("odd", complaints), withholdCalls, addColluders),
+	"incident-withhold":       makeBatteryStrategy(4000, setIncidentLoad, slowLeader, withholdCalls, addColluders),
+	"incident-refuse":         makeBatteryStrategy(4000, setIncidentLoad, slowLeader, refuseCalls, addColluders),
 	"relays-slow":             makeBatteryStrategy(4000, slowRelays, serveClients),
 	"relays-flood":            makeBatteryStrategy(4000, memberFlood, serveClients),
 	"relays":                  makeBatteryStrategy(4000, slowRelays, memberFlood, serveClients),

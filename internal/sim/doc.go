@@ -68,7 +68,7 @@
 //
 // The clients run package failover, and each member's API port runs package admission. The clients are a gateway at
 // each site, or with light_clients 1,000 clients. They start connected, and make no reads. byzantine_api says whether
-// Byzantine members serve or withhold the clients' requests. Without it they withhold, and gateways use only honest members.
+// Byzantine members serve, withhold or refuse the clients' requests. Without it they withhold, and gateways use only honest members.
 // A skewed load with request_rate 2000 and device_rate 2400 is that of an incident, the highest for which the bounds hold.
 //
 // Byzantine members follow the protocol except for the strategy's tactics:

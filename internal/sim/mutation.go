@@ -51,7 +51,7 @@ func (g generator) drawStrategy() *Strategy {
 	if strategy.RequestRate == incidentRequestRate && g.IntN(2) == 0 {
 		strategy.DeviceRate = incidentDeviceRate
 	}
-	strategy.ByzantineAPI = pickOption(g, "", apiWithhold, apiWithhold, apiServe)
+	strategy.ByzantineAPI = pickOption(g, "", apiWithhold, apiRefuse, apiServe)
 	if g.IntN(5) == 0 {
 		strategy.Restart = g.drawRestart()
 	}

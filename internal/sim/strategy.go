@@ -94,6 +94,8 @@ const (
 const (
 	apiServe    = "serve"
 	apiWithhold = "withhold"
+	// apiRefuse refuses every second request of a stream for overload, and withholds the others.
+	apiRefuse = "refuse"
 )
 
 // Limits on a strategy, which bound the time and memory of its run.
@@ -175,7 +177,7 @@ func (s *Strategy) validate() error {
 		checkRange("duration_ms", s.DurationMs, 1, maxMilliseconds),
 		checkRange("the number of tactics", len(s.Tactics), 0, maxTacticCount),
 		checkName("byzantine", s.Byzantine, listKeys(placements)),
-		checkName("byzantine_api", s.ByzantineAPI, []string{apiServe, apiWithhold}),
+		checkName("byzantine_api", s.ByzantineAPI, []string{apiServe, apiWithhold, apiRefuse}),
 	)
 	if restart := s.Restart; restart != nil {
 		err = cmp.Or(err, checkName("restart.member", restart.Member, listKeys(memberSets)),
