@@ -22,10 +22,10 @@ Nearly every slow call spent its time before an honest member had it. The first 
 | Copy every call to the pool after 200 ms, and back off only for each call | Not built. By arithmetic, it is 11 submissions for each call of any stall, slow council or overload, against the 1.15 to 1.3 that the client's tests allow. Parking saves the ordering, but not the messages, the signature or the ten further certificates. |
 | Ask each member by digest whether it holds the request in a batch | Not built. It has the same messages, and needs a change of the API. A faulty origin can show a request and then drop it. |
 | A timeout from the client's own latency | Not built. Members that answer just before the timeout would raise it without a bound. |
-| A timeout of 600 ms, or less if the member's own report shows that a later copy would miss the bound | Chosen. On an honest council with a delay of up to 500 ms it sends no copy. |
+| A timeout of 600 ms, or less if the member's report and the client's own latency both show that a later copy would miss the bound | Chosen. On an honest council with a delay of up to 500 ms it sends no copy. |
 
 **The invariant that holds is weaker in one respect.** A member that itself reports a stall or an overload stops its own timer. So a liar that claims an overload is left out, and the call has then reached fewer than f + 1 members, but every honest one of the pool.
-An honest member reports an overload only beyond the load that the bounds assume, which is why the light rate had to be right.
+An honest member reports an overload only beyond the load that the bounds assume, or while a quorum is short of CPU. That is why the light rate had to be right.
 
 ## Rules that were deleted
 
@@ -49,3 +49,42 @@ A copy whose request is only in another origin's batch is not parked. A Byzantin
 | The turns of a retry end 2.5 s after the call's first retry, and count from its last sending. | Repetitions at liars kept a call from ever having a first retry. One call of 23,700 had no answer in 5 s. | Only a retry postpones a retry. |
 | The same, counted also during an outage | 4.75 submissions a call after a long outage, against a limit of 4 | They count from the member's recovery and the call's replay: 3.48, against 3.44 before. |
 | A refusal by an overloaded member starts no backoff. | The calls from the end of an overload were copied, and new ones waited 540 ms against a limit of 500. | Every refusal does: 440 to 480 ms in 8 runs, and 466 in one before. |
+| A copy at its timeout needs a slot of the window, which starts at 64. | A gateway with 760 calls a second reached an honest member after 1.46 s. | 512 further slots: 0.62 s. |
+| Those slots are 2,048, and unconditional. | 8.0 submissions a call in a long outage, against limits of 2.5 and 4, and a slower recovery from five times the capacity. | They need a recent success, and no recent overload or refusal. |
+| The timeout follows the report alone, and runs on a council that is short of CPU. | A storm of copies; see below. | It also needs the client's own latency, and members report that shortage as an overload. |
+
+## On 51 machines
+
+Each figure is one run with `--redeem 0.9`, during the floods. Other tenants took up to 2.7 of a member's 4 cores in all but the first runs, so only the rows of one series are comparable.
+
+| Scenario | Series | Build | p50, ms | Worst site's p99, ms | Longest wait, ms | Submissions a request |
+|---|---|---|---|---|---|---|
+| `withhold-slow-colluders-light` | 1 | Before | 326 | 1,250 | 1,801 | 2.86 |
+| | 2 | First version | 126 | 644 | 1,160 | 2.80 |
+| | 4 | A shortage of CPU is an overload | 123 | 816 | 1,012 | 2.83 |
+| `lie-colluders-light` | 3 | Before | 736; 297 | 2,031; 1,080 | 5,876; 1,539 | 1.58; 1.34 |
+| | 3 | First version | 683; 560 | **5,272; 3,051** | 6,566; 5,059 | 2.93; 2.42 |
+| | 4 | Before | 330; 306 | 1,306; 1,124 | 1,889; 1,502 | 1.34; 1.30 |
+| | 4 | The timeout also needs the client's latency | 553 | **2,047** | 4,180 | 1.85 |
+| | 4 | That, and a shortage of CPU is an overload | 267; 274 | 1,014; 834 | 1,529; 1,502 | 1.18; 1.28 |
+| | 4 | No timeout, but the other changes | 271 | 908 | 1,402 | 1.44 |
+
+**The first version was a regression on members that are short of CPU.** Ten liars make the quorum wait for the slowest honest member, and d rose to 60 to 270 ms. Origins then limit their batches, the copies at the timeout filled those limits, and more calls timed out.
+The busiest four principals had 60% of the waits over 1.5 s. The false report of an overload had hidden this, by keeping the copies back. My first guess, the load machines' own CPU, held for only two of twenty.
+
+The product reports that shortage only from a delay of 500 ms. Without that condition the clients' batching raised a p99 in `TestStabilityUnderColluders` from 313 to 556 ms.
+**On such hosts the bound of 1.2 s is still missed, and the timeout gains nothing there.** It helps where the members have CPU time to spare and a leader is slow.
+
+## Cost in an honest overload
+
+| Run | Before | First version |
+|---|---|---|
+| `BenchmarkBattery/overload/light`: certificates a second, and submissions a call | 24,914 and 1.12 | 25,421 and 1.05, in a draft without parking |
+| `overload-light` with one core for each member: failed calls of 199,000, and submissions a request | 90,562 and 1.33 | 98,921 and 1.67, together with a change of the origins' limits |
+
+After that overload the backlog caused 4.2 submissions a request for 5 s, against 1.5, at a lower p99. The timer has since stayed stopped for 1 s after an overload, which has not run there.
+
+## Still open
+
+- A site's return: the simulator's returning clients waited at most 341 ms after a partition of 16 s, so it does not show the 2 s of real machines. Its members' connections resume at once.
+- A leader that stays can hold a withheld call for its delay twice, which misses the p99 of 450 ms. Only a copy of every call after about 150 ms would meet that.

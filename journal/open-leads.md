@@ -25,7 +25,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A Byzantine origin ignores the shares, so only the builder's 176 to 288 units a block limit its floods.
 - Ten members that send only valid messages can each draw 10 MB/s of cuts, batches and blocks from every member, and send it 32 MB/s. No scenario does that for long.
 - After a site's return, a quarter of the requests [still went to another site](large-run.md#500-machines) two minutes later, and the median stayed at twice its earlier value. The client's ranking has changed since, and the run was not repeated.
-- A load report does not cover a principal's own backlog, so light clients copy such calls to their whole pool until each member has refused that principal.
+- A load report does not cover a principal's own backlog, so light clients copy such calls to their whole pool until each member has refused that principal, and then once a second to each.
 - Members that falsely report no delay get a copy of every late call, which costs the client a message each.
 - The [pacing of a long outage's calls](withheld-calls.md#rules-that-caused-load) has run only in virtual time. A cut-off client still dials every member when its site returns.
 - The check of a policy against the registry takes 18 s on 4 cores if 200 policies each read a unique attribute of 20,000 resources. A command makes it twice, and each member that admits the proposal once more, so the first submission would time out.

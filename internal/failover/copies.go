@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -185,7 +186,9 @@ func (c *copier) mayExceedWindow(call *Call, e *Endpoint) bool {
 
 // getCopyTimeout returns the age at which e gets a call whoever else holds it. On a slow council that is the last age at which a copy meets waitBound.
 func (r *Router) getCopyTimeout(e *Endpoint, now time.Time) time.Duration {
-	lastAge := waitBound - r.getExpectedDelay(e, now) - r.getRoundTrip(e.member.Site) - minCopyAge
+	// The reported delay is that of the council's slowest request, which beside floods is several times the usual one.
+	delay := r.getExpectedDelay(e, now)
+	lastAge := waitBound - min(delay, cmp.Or(r.usualLatency, delay)) - r.getRoundTrip(e.member.Site) - minCopyAge
 	return min(max(lastAge, wholePoolAge), maxCopyTimeout)
 }
 

@@ -17,6 +17,8 @@ const (
 	overloadDuration   = 500 * time.Millisecond
 	// minOverloadRate, in units a second, exceeds an incident with its redemptions, which has about 4,800, by a margin for uneven commits.
 	minOverloadRate = 7200
+	// A shortage of CPU is an overload from minShortageDelay on. Calls then reach the clients' timeout, and their copies would fill the origins' windows.
+	minShortageDelay = 500 * time.Millisecond
 	// relistDelayCount is the time, in multiples of d, in which the origins have listed their batches again in a new view.
 	relistDelayCount = 4
 )
@@ -65,6 +67,9 @@ func (o *Orderer) observeProgress(height uint64, isFull, hasBacklog bool) {
 func (o *Orderer) observeCPUShortage() {
 	if o.timing.Late > o.timing.UsualLate {
 		o.config.Pool.MarkFull()
+		if o.GetProgress().GetDelay(o.now) >= minShortageDelay {
+			o.progress.overloadedUntil = o.now + overloadDuration
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ func TestShortageOfCPULimitsTheBatchesWithoutAFullBlock(t *testing.T) {
 			}
 			h.Advance()
 			require.Equal(t, "the batch is limited", len(h.config.Pool.ListBatches()[0].Inputs) < inputCount, testCase.isLimited)
+			require.Equal(t, "the member reports an overload", h.GetProgress().OverloadedUntil > h.now, testCase.isLimited)
 		})
 	}
 }

@@ -6,6 +6,6 @@
 
 **Fix.** Each member of the pool gets the call by a [timeout](../../copy-timeout.md) of at most 600 ms. Members park the copies of requests that they have built into a block.
 
-**Cost.** On a council whose delay is between about 550 ms and 1.2 s, without a stall or an overload, every call goes to the whole pool.
+**Cost.** On a council whose delay is between about 550 ms and 1.2 s, without a stall, an overload or a shortage of CPU, every call goes to the whole pool.
 
-**Tests.** `TestWithheldCallsMeetBoundAtAnyDelayOfTheCouncil`, `TestCallReachesTheHonestMemberByItsTimeout`, `TestCopyOfABuiltInputIsSpreadOnlyIfItsBlockIsLost`.
+**Tests.** `TestWithheldCallsMeetBoundAtAnyDelayOfTheCouncil`, `TestCallReachesTheHonestMemberByItsTimeout`, `TestEveryCallOfAnIncidentIsAnsweredBesideLiarsAndFloods`, `TestCopyOfABuiltInputIsSpreadOnlyIfItsBlockIsLost`.
