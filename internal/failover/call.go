@@ -58,7 +58,7 @@ type Attempt struct {
 	window *copyWindow
 	// expectedLatency is the time within which a copy should succeed, by its member's report.
 	expectedLatency time.Duration
-	// isLoneRetry reports a retry that was sent while no member held more than one.
+	// isLoneRetry reports a retry that was sent while no member held a queue of them.
 	isLoneRetry bool
 
 	// isAnswered is set by the member's answer, and isFinished once the call has verified that. A repetition clears both.

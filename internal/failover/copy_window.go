@@ -147,14 +147,14 @@ func (e *Endpoint) updateBaseLatency(a *Attempt, latency time.Duration) {
 		e.retries.baseLatency = 0
 	case a.isLoneRetry:
 		e.retries.baseLatency = latency
-	default:
+	case latency >= e.retries.baseLatency/2: // a much faster answer is for a request that was already on its way
 		e.retries.baseLatency = min(e.retries.baseLatency, latency)
 	}
 }
 
-// hasRetryQueue reports that some member holds more than one retry.
+// hasRetryQueue reports that some member holds more retries than a window of one admits, which is two if they are of different principals.
 func (r *Router) hasRetryQueue() bool {
-	return slices.ContainsFunc(r.ranking, func(e *Endpoint) bool { return e.retries.activeCount > 1 })
+	return slices.ContainsFunc(r.ranking, func(e *Endpoint) bool { return e.retries.activeCount > 2 })
 }
 
 // callRate counts the calls of consecutive periods of wholePoolAge.

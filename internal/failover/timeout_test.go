@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +67,18 @@ func TestCallsOfAGatewayReachTheHonestMemberByTheirTimeout(t *testing.T) {
 	}
 	c.runFor(maxCopyTimeout + stepMargin)
 	require.Equal(t, "submissions at the honest member", honest.submissionCount, callCount)
+}
+
+// Beside floods, the council's slowest request takes several times as long as the usual one.
+func TestLongReportedDelayShortensNoTimeoutOfAFastClient(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	c.usualLatency = 300 * time.Millisecond
+	c.setReports(&bulwarkv1.LoadReport{DelayMs: 900})
+	c.startSubmission("engineer")
+	c.runFor(maxCopyTimeout - stepMargin)
+	require.Equal(t, "copies before the timeout", c.members[1].submissionCount, 0)
+	c.runFor(4 * stepMargin)
+	require.Equal(t, "copies after the timeout", c.members[1].submissionCount, 1)
 }
 
 func TestGapInTheReportsOfAnOverloadCausesNoTimeout(t *testing.T) {
@@ -160,6 +173,35 @@ func TestRetryReachesTheHonestMemberSoonAfterItsOverload(t *testing.T) {
 		c.runWithRefusals(retryTimeout+timelyLatency, c.members[:10], holdTime)
 		require.Equal(t, "retries beside refusals after "+holdTime.String(), honest.submissionCount-earlierCount, 1)
 	}
+}
+
+// Two principals fit in a window of one, and the answer for a request that is already committed takes no time.
+func TestBacklogOfManyPrincipalsDrainsOnASlowCouncil(t *testing.T) {
+	const callCount, latency, roundTripCount = 1000, 700 * time.Millisecond, 20
+	c, _ := newPoolClient(t)
+	for index := range callCount {
+		c.startSubmission(strconv.Itoa(index % 50))
+	}
+	c.runFor(stepMargin)
+	c.now = c.now.Add(backlogAge)
+	for s := c.members[0].stream; s.unanswered.first != nil; {
+		c.RecordAnswer(c.ReceiveAnswer(s, s.unanswered.first.call.tag, c.now), Answer{Err: errors.New("not ready")}, c.now)
+	}
+	successCount := 0
+	isCommitted := func(a *Attempt) bool {
+		return successCount < 4*len(c.members) || c.now.Sub(a.sentAt) >= latency-time.Duration(a.call.tag%13)*stepMargin
+	}
+	for range roundTripCount * latency / stepMargin {
+		c.runFor(stepMargin)
+		for _, m := range c.members {
+			for a := m.stream.unanswered.first; a != nil && isCommitted(a); a = m.stream.unanswered.first {
+				c.RecordAnswer(c.ReceiveAnswer(m.stream, a.call.tag, c.now), Answer{}, c.now)
+				c.FinishCall(a.call, c.now)
+				successCount++
+			}
+		}
+	}
+	require.Equal(t, "successes", successCount, callCount)
 }
 
 // One member after another fails the read just before its attempt is overdue.
