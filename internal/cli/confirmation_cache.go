@@ -38,7 +38,7 @@ func (c *confirmationCache) storeConfirmation(councilClient *client.Client) {
 	hasFollowedChange := latest.Membership().Sequence() > c.loadedSequence
 	isConfirmed := confirmation != c.loaded && confirmation.MembershipHash == latest.Membership().Hash()
 	if isConfirmed && (!c.omitsConfirmation || hasFollowedChange) {
-		_ = c.file.Store(latest, confirmation.Time)
+		_ = c.file.Store(latest, councilClient.DateConfirmation(confirmation.Time))
 	} else if hasFollowedChange {
 		_ = c.file.Store(latest, time.Time{})
 	}

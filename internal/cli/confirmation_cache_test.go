@@ -43,3 +43,22 @@ func TestCachedConfirmationSavesConnectionsUntilItExpires(t *testing.T) {
 		checkRequest("replaced cache", true)
 	})
 }
+
+func TestRequestFromAFastClockCachesTheMembersTime(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		flags := councilFlags{councilPath: filepath.Join(t.TempDir(), "council.json"), maxPinAge: pinfile.DefaultMaxAge}
+		require.Value(pinfile.Store(flags.councilPath, council.Pinned, time.Time{}))
+		require.Value(flags.loadCouncil())
+		memberTime, cache := time.Now(), confirmationCache{}
+		council.SuspendHosts(2 * time.Hour)
+		council.WallClockLag.Store(int64(2 * time.Hour))
+		councilClient := cache.newClient(&flags, client.Options{Dial: council.Dial})
+		require.Value(councilClient.UpdateCouncil(apitest.NewContext(t)))
+		councilClient.Close()
+		cache.storeConfirmation(councilClient)
+		if _, recorded := cache.file.Load(); recorded.Time.Sub(memberTime).Abs() > time.Minute {
+			t.Errorf("the cache has the time %s, expected the members' time %s", recorded.Time, memberTime)
+		}
+	})
+}

@@ -30,7 +30,7 @@ func (r *Replica) answerClockRequest(from certificate.MemberID, request *wire.Cl
 	if r.links[from].mayReply(r.now, 0) {
 		r.host.Send(from, &wire.ClockReply{
 			RequestedAt: request.RequestedAt, SteadyTime: r.clock.CouncilTime(r.reading), CouncilTime: r.getCouncilTime(),
-			HasDiscontinuity: r.clock.HasDiscontinuity(r.reading, r.machine.Directory().Time()), HasUnloggedStep: r.hasUnloggedStep(),
+			HasDiscontinuity: r.clock.HasDiscontinuity(r.reading, r.machine.Directory().Time()), HasUnloggedStep: r.hasUnloggedLag(),
 		})
 	}
 }

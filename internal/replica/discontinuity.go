@@ -33,10 +33,17 @@ func (r *Replica) awaitsTimeStep() bool {
 
 // hasUnloggedStep reports whether the wall clock has just stepped forward, as after a suspension, and decisions do not allow for that yet.
 func (r *Replica) hasUnloggedStep() bool {
-	directory, memberClock := r.machine.Directory(), r.clock
+	memberClock := r.clock
 	memberClock.RecordStep(r.reading)
 	isRecent := memberClock.CouncilTime(r.reading).Sub(memberClock.GetStepTime()) < timeStepTimeout
-	return isRecent && directory.HasUnloggedTimeStep(r.reading.Wall.Sub(memberClock.FollowLog(r.reading, directory.Time())))
+	return isRecent && r.hasUnloggedLag()
+}
+
+// hasUnloggedLag is hasUnloggedStep for a step of any age, such as that of a host that resumed long before the quorum.
+func (r *Replica) hasUnloggedLag() bool {
+	directory := r.machine.Directory()
+	memberClock := r.clock
+	return directory.HasUnloggedTimeStep(r.reading.Wall.Sub(memberClock.FollowLog(r.reading, directory.Time())))
 }
 
 // checkRedemption refuses a redemption or an approving review for which this member would not vote.

@@ -79,3 +79,18 @@ func TestFaultyLeaderCountsNoReviewBeforeATimeStepIsLogged(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.require(s.requireOrdered(review, s.nodes[1], time.Second).Decision.Outcome == certificate.OutcomeAccepted, "a counted review once the clocks are repaired")
 }
+
+// The first two hosts have stopped waiting for their step to be logged when the others resume, and must not refute it.
+func TestHostsThatResumeEarlyRefuteNoTimeStep(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	s.setPolicy(policy + redemptionPermit)
+	origin := s.nodes[1]
+	redemption := makeInput(s.signRequest(must(certificate.NewApprovalRequest(certificate.RequestRedeem, s.requireApproval(origin, 0))), s.clients.engineers[0]))
+	setWallOffsets(s.nodes[1:3], time.Hour)
+	s.runFor(14 * time.Second)
+	setWallOffsets(s.nodes, time.Hour)
+	s.submitInput(redemption, origin)
+	s.runFor(2 * time.Second)
+	s.require(!s.isOrdered(redemption.Request()), "no entry for the redemption before the step is logged")
+}

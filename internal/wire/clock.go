@@ -35,7 +35,7 @@ type ClockReply struct {
 	SteadyTime, CouncilTime certificate.Timestamp
 	// HasDiscontinuity reports that CouncilTime may omit an outage.
 	HasDiscontinuity bool
-	// HasUnloggedStep reports a recent step forward of the wall clock, for which decisions do not allow yet.
+	// HasUnloggedStep reports a step forward of the wall clock, for which decisions do not allow yet.
 	HasUnloggedStep bool
 }
 

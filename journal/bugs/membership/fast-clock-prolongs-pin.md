@@ -7,7 +7,7 @@
 **Cause.** The record had the local time, and a reader cannot tell later that it was wrong.
 
 **Fix.** The writer compares its clock with those that the members report beside the confirmation. If it is over an hour ahead of the latest of at least f + 1, it records their time.
-The guard, the client's cache and `council update` share that rule.
+The guard, the client's cache and `council update` share that rule. So does the cache of `request`, which a model that tested the fix found missing (`TestRequestFromAFastClockCachesTheMembersTime`).
 
 | Option | Why not |
 |---|---|

@@ -15,6 +15,8 @@ Only a round that started after the step counts. Approving reviews now wait wher
 | Vote if the approval is valid by the wall clock too | A step of an hour makes every approval look expired. |
 | Require a new refutation after each step | A clock that keeps stepping would never get one. A refutation counts for 3 s, and it takes f + 1 members with one to weaken the check. |
 
+**A mistake.** At first a reply counted only a step of the last 10 s. A model that tested it resumed two hosts 14 s before the others, whose step those two then refuted, and expired approvals were redeemed. A reply now reports any unlogged lag.
+
 **Cost.** The stepped member's vote waits for up to 100 ms and a round trip. An approving review waits about 3 s after a time discontinuity, as a redemption does.
 
-**Tests.** `TestOneSteppedClockBesideOtherFaultsDelaysNoRedemption` and `TestFaultyLeaderCountsNoReviewBeforeATimeStepIsLogged`.
+**Tests.** `TestOneSteppedClockBesideOtherFaultsDelaysNoRedemption`, `TestHostsThatResumeEarlyRefuteNoTimeStep` and `TestFaultyLeaderCountsNoReviewBeforeATimeStepIsLogged`.
