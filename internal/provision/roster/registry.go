@@ -46,7 +46,7 @@ func (r *Roster) Check(registry *Registry) error {
 		case row.change.Kind == certificate.ChangePutPrincipal:
 			err = row.checkKeptBounds(registry)
 		case row.change.Kind == certificate.ChangeSetGrants && exists:
-			err = r.Rota.checkShift(&row.change, &principal, registry.Time)
+			err = checkShift(&row.change, &principal, registry.Time)
 		case row.change.Kind == certificate.ChangeSetGrants && isKnown:
 			err = fmt.Errorf("principal %q is not registered; correct the name, or also import a file with the column %s that has it", row.change.Name, rolesColumn)
 		}
@@ -96,32 +96,21 @@ func (s *sourceRow) checkKeptBounds(registry *Registry) error {
 }
 
 // checkShift refuses a rota's row that would not limit its role, or would leave it without a holder after now.
-func (r Rota) checkShift(shift *certificate.Change, principal *client.Principal, now certificate.Timestamp) error {
+func checkShift(shift *certificate.Change, principal *client.Principal, now certificate.Timestamp) error {
 	if principal.Status == client.PrincipalRevoked {
 		if shift.Period.HasExpired(now) {
 			return nil
 		}
 		return fmt.Errorf("principal %q is revoked, so this shift would have no holder; give it to another principal, or delete the row", shift.Name)
 	}
-	// A shift that has ended may be a leaver's last day in an export with the column role. A later shift of that
-	// role shows that the file is a rota, because it passes this check only for a principal without the permanent role.
+	// A shift that has ended is refused too: it may be a leaver's last day in an export with the column role.
 	for _, role := range shift.Roles {
-		if slices.Contains(principal.Roles, role) && (!shift.Period.HasExpired(now) || !r.hasShiftAfter(role, now)) {
+		if slices.Contains(principal.Roles, role) {
 			return fmt.Errorf("principal %q has the role %q permanently, so this shift would not limit it; also import a file whose column %s omits that role, or rename the column %s to %[3]s to set the principal's own period",
 				shift.Name, role, rolesColumn, roleColumn)
 		}
 	}
 	return nil
-}
-
-// hasShiftAfter reports whether r has a shift of role that has not ended at now.
-func (r Rota) hasShiftAfter(role string, now certificate.Timestamp) bool {
-	for _, grants := range r {
-		if slices.ContainsFunc(grants, func(grant certificate.RoleGrant) bool { return grant.Role == role && !grant.Period.HasExpired(now) }) {
-			return true
-		}
-	}
-	return false
 }
 
 // ListRotaWarnings describes the effects of the rota on registry that its rows do not show. It needs a roster that passes Check.

@@ -59,15 +59,18 @@ func TestRowWithoutItsApparentEffectIsRefused(t *testing.T) {
 		"resource,site\ntank/a,x\ntank/A,x\ntank/A/1,x\nbreaker/east,x":          "",
 		shiftHeader + "chief" + strings.Replace(pastShift, "on-call", "duty", 1): "permanently",
 		shiftHeader + "leaver" + pastShift + "chief" + laterShift:                "",
-
-		shiftHeader + strings.ReplaceAll("chief"+pastShift+"bob"+laterShift, "on-call", "duty"):       "",
-		shiftHeader + "chief" + strings.Replace(pastShift, "on-call", "duty", 1) + "bob" + laterShift: "permanently",
 	} {
 		err := require.Value(readRosterText(t, text)).Check(newRegistry())
 		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("Check of %q returned %v, expected %q", text, err, expected)
 		}
 	}
+}
+
+func TestLeaverBesideAMoverIsRefused(t *testing.T) {
+	text := shiftHeader + strings.ReplaceAll("chief"+pastShift+"bob"+laterShift, "on-call", "duty")
+	err := require.Value(readRosterText(t, text)).Check(newRegistry())
+	require.Equal(t, "whether the leaver's row is refused", err != nil && strings.Contains(err.Error(), "permanently"), true)
 }
 
 func TestRotaWarnsOfEffectsThatItsRowsDoNotShow(t *testing.T) {
