@@ -73,6 +73,12 @@ func TestLeaverBesideAMoverIsRefused(t *testing.T) {
 	require.Equal(t, "whether the leaver's row is refused", err != nil && strings.Contains(err.Error(), "permanently"), true)
 }
 
+// These are the rows of TestLeaverBesideAMoverIsRefused, as the rota of a principal who has since been promoted.
+func TestRotaWithAPastShiftOfAPermanentHolderIsImported(t *testing.T) {
+	text := shiftHeader + strings.ReplaceAll("chief"+pastShift+"bob"+laterShift, "on-call", "duty")
+	require.ExpectFailure(t, "permanently", require.Value(readRosterText(t, text)).Check(newRegistry()))
+}
+
 func TestRotaWarnsOfEffectsThatItsRowsDoNotShow(t *testing.T) {
 	for rows, expected := range map[string]string{
 		"absent" + laterShift:                                     "would lack a holder",

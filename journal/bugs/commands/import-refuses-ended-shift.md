@@ -10,4 +10,4 @@
 
 The warning that a shift would lack a holder also missed those whom the same import suspends with `--suspend-missing`. It now sees those suspensions.
 
-**Tests.** `import_leavers.txtar` and `TestLeaverBesideAMoverIsRefused`.
+**Tests.** `import_leavers.txtar`, `TestLeaverBesideAMoverIsRefused`, and the expected failure `TestRotaWithAPastShiftOfAPermanentHolderIsImported`.
