@@ -277,7 +277,7 @@ func (f *batchFiller) mayAdd(next *item) bool {
 		return true
 	case author.overdueSize > baseSize/2:
 		return false
-	case author.isAtLimit(f.now) && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
+	case author.isAtLimit(f.now) && author.isUsingAllowance() && f.now < f.pool.nextThrottledBatchAt && author.size < baseSize:
 		return false
 	}
 	limit := max(baseSize, f.spareWindow, author.getWindow(f.pool.shares.stall))

@@ -9,12 +9,15 @@ import (
 
 // The leader copies inline inputs into its cut, which saves them the round trip of a batch. That only shortens the usual wait.
 
+// minLightInlineRate is above an incident's rate. Beside ten floods that is all light, and Byzantine members can lower inlineRate by using no relay.
+const minLightInlineRate = 6000
+
 // mayInline keeps a member's own inputs out of cuts, so that every member sees evidence against the leader. Floods can raise
 // the total rate, so above inlineRate it still allows the light principals while their own rate is low.
 func (p *Pool) mayInline(now time.Duration, added *item, inlineRate float64) bool {
 	author := added.principal
 	hasBacklog := author.isThrottled(now) || author.overdueSize > 0 || author.size-author.inlineSize > baseSize
-	isLoadLow := p.shares.total.rate < inlineRate || p.GetLightRate() < inlineRate*2/3 && author.committed.rate < state.MinPrincipalRate
+	isLoadLow := p.shares.total.rate < inlineRate || p.GetLightRate() < max(inlineRate*2/3, min(inlineRate, minLightInlineRate)) && author.committed.rate < state.MinPrincipalRate
 	return isLoadLow && !hasBacklog && p.congestion.blockedAt == 0 && added.input.Request() != nil && p.unbuiltInlineSize+added.size <= wire.MaxInlineSize
 }
 

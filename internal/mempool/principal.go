@@ -81,6 +81,9 @@ func (p *principal) isAtLimit(now time.Duration) bool {
 	return p.isThrottled(now) && p.credit < float64(p.getBurstSize())/2
 }
 
+// isUsingAllowance is false once a flood has ended. Its allowance then grows faster than its credit, so isAtLimit still holds.
+func (p *principal) isUsingAllowance() bool { return 2*p.committedHere.rate >= p.allowedRate }
+
 // getHeldLimit returns what the pool may hold of a throttled principal. One within its allowance also has what it sends during stall.
 func (p *principal) getHeldLimit(now, stall time.Duration) int {
 	if p.isAtLimit(now) {
