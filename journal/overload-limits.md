@@ -1,5 +1,7 @@
 # The origins' limits in an overload
 
+**The rules below are not in the product.** They are in [a patch](../experiments/overload-limits.patch), for [this reason](#why-it-was-left).
+
 ## Problem
 
 The [limits](../docs/protocol.md#floods-and-overload) should keep 400 ms of work in the batches and 800 ms in a pool. In simulated overloads, an admitted request waited 1 to 2.5 s, and an urgent one up to 2.4 s.
@@ -28,16 +30,13 @@ The third row is the best, and was left by argument, twice. Ten floods could ext
 And at the start of a high load the pool's wait is long, so the rate would be measured mostly before that load, and members with spare capacity would refuse it.
 
 The client then got a timeout for its copies, which adds submissions at the start of an overload. And the oldest batch is young just after a burst, so with gateways the last rule above could still overestimate the capacity, and never start the limit.
-The chosen rule therefore remembers the longest recent time from a batch to its commit. These runs have that client.
+The patch therefore remembers the longest recent time from a batch to its commit. These runs have that client.
 
 | Rules | Gateways, eight seeds: certificates a second | Commits for which no client waited | Seeds that miss the recovery | Light: certificates a second | Median wait | Longest urgent wait | Failed calls of the next 3 s |
 |---|---|---|---|---|---|---|---|
 | Before | 2,959 to 3,549 | 1,834 to 5,430 | 1 | 2,008, 1,843 | 1,006, 2,021 | 1,918, 6,070 | 62, 748 |
 | The pool's wait, or the oldest batch's age if that is more | 3,342 to 3,716 | 564 to 5,783 | 1 | 2,942, 2,079 | 548, 498 | 1,168, 1,823 | 4, 5 |
 | **The longest recent flight** | 3,196 to 3,744 | 725 to 6,780, with a median of 1,340 | 1 | 2,611, 1,898 | 507, 547 | 1,529, 2,064 | 0, 8 |
-
-**The recovery is marginal under every rule.** Gateways retry until their calls' timeout, which is the 3 s of the bound. `TestFiveTimesTheCapacityMeetsItsBoundsAtAnySeed` failed at one of its seeds with the oldest batch's age, and at another with the middle row.
-It passes with the first and the last row, which each fail at a seed that it does not run.
 
 These also failed:
 
@@ -53,9 +52,23 @@ On separate machines, `overload-light` ran once with each member on one core. Th
 
 With that build and those members, the longest of 457 urgent calls in `overload-urgent-light` took 851 ms. The earlier build did not run that.
 
+## Why it was left
+
+Gateways retry until their calls' timeout, which is the 3 s of the recovery bound, so the recovery from five times the capacity is marginal under every rule.
+These are twelve seeds of the load of `TestFiveTimesTheCapacityMeetsItsBoundsAtAnySeed`, after two further changes of the client, and with [the fix for a flood's end](bugs/consensus/deferral-outlasts-a-flood.md).
+
+| Rules | Mean time of the last slow call, as a fraction of the bound | Seeds above the bound | Mean certificates a second |
+|---|---|---|---|
+| The product's | 0.72 | None | 3,111 |
+| The patch | 0.84 | One, which the test runs | 3,389 |
+| The patch, measuring also over the pool's wait | 0.81 | One | 3,432 |
+
+So the patch helps light clients, and slows the gateways' recovery. The likely cause is that shorter waits let a gateway retry for longer. In the seed that fails, the estimate was still several times too high, and one origin held 377 units of the busiest principal.
+The next step is to try the limit's extension and the early refusals without the new estimate, and to let an origin drop the requests whose calls have ended.
+
 ## What remains
 
-Urgent requests still miss 1.2 s on simulated members that are five to eight times slower than the measured ones. They wait for the full blocks that were cut before the limits began.
+Even with the patch, urgent requests miss 1.2 s on simulated members that are five to eight times slower than the measured ones. They wait for the full blocks that were cut before the limits began.
 If the API alone takes all of a host's cores, as with light clients at 500% on shared simulated hosts, no limit of the pool helps, and the leader can be replaced.
 
 ## The attacks on separate machines
