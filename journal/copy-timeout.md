@@ -84,7 +84,12 @@ The product reports that shortage only from a delay of 500 ms. Without that cond
 
 After that overload the backlog caused 4.2 submissions a request for 5 s, against 1.5, at a lower p99. The timer has since stayed stopped for 1 s after an overload, which has not run there.
 
+## The search
+
+After the last change, `bulwark-lab search --duration 4m --seed 51` made 708 runs, in which liars could also refuse calls. None exceeded a bound, and the worst reached 74% of one. That is far less than the 30 minutes that a search should have.
+
 ## Still open
 
+- The condition of 500 ms on a shortage of CPU was added after the fourth series, so those runs do not cover it.
 - A site's return: the simulator's returning clients waited at most 341 ms after a partition of 16 s, so it does not show the 2 s of real machines. Its members' connections resume at once.
 - A leader that stays can hold a withheld call for its delay twice, which misses the p99 of 450 ms. Only a copy of every call after about 150 ms would meet that.
