@@ -70,6 +70,9 @@ func (s *State) Covers(statement *certificate.Statement) bool {
 	if statement.Kind > certificate.KindWatermark { // these are never stored, in any epoch
 		return true
 	}
+	if statement.Kind == certificate.KindPrepare && statement.Epoch == 0 { // a cut, which is never stored either
+		return true
+	}
 	if statement.Epoch != s.Epoch {
 		return statement.Epoch < s.Epoch
 	}
