@@ -510,3 +510,30 @@ By a model that wrote none of these changes. It ran each restored test.
 | relay `TestLeaderSendsALargeCutToOneMemberOfAnotherSite` | Stricter: it was renamed `TestLeaderSendsALargeCutToOneMemberOfEachSite`, with all five cases unchanged and a sixth. |
 | The simulator's proposals | Weaker: `ignore-problems` skipped the logged checks. Simulated members now check and log as an API server does, and `TestApprovalOfAProposalIsOrderedOnlyAfterAnHonestCheck` has a Byzantine leader, f false checks and a restart. The random safety runs still propose only memberships, which need no check. |
 | `test/cases` | Not restored. Nothing searches `proxy`, the archive, mirrors or upgrades at random. |
+
+## Review of the changes after `c0ac8b2a`
+
+By a model that wrote none of them. It read the changed and deleted lines of tests and checkers up to `8ae9d136`, and ran nothing. No test was deleted without a successor, and no fault test has a lower load or another seed.
+
+| Test | Verdict |
+|---|---|
+| promises `checkTiming` | **Looser, after the check had failed, but the old form was wrong.** P7 covers honest requests. The only refusal that `checkAnswer` still accepts here is that of an inactive principal's altered retry. Conflicts are still timed. Only the minute of P6 now limits the wait for that refusal. |
+| ordering `TestLateLeaderGetsNoInlineInputs` | **Looser for a first hold-down, which the product shortened from 2 s to 250 ms for speed.** The manual has the new value, and no bound rests on the inline path. The test checks the end from both sides, and requires the old 2 s at the fourth hold-down. |
+| failover `TestSlowCouncilGetsCopiesInTwoRounds` | Required by the timeout for copies. At a delay of 400 ms the second round is still due at 600 ms. The case without a timer moved from 600 ms to 1.2 s, because its old expectation was the bug. |
+| failover `TestOnlyTwoCopiesGoWithoutAReport` | As strict. At the old delay of 900 ms the timeout sent copies within the test's 400 ms. At 500 ms only the two tokens do, and the expected counts are the same. |
+| client `TestWithheldCallsMeetBoundAtAnyDelayOfTheCouncil` | Stricter: it is no longer an expected failure, and adds a delay of 850 ms. Its clients have seen that delay for 2 s, so it does not cover one whose usual latency is still low. |
+| `TestConfirmationFromAFastClockLastsNoLongerThanTheLimit`, moved from `certificate` to `enforce` | The old form was wrong: it wrote a false record itself, which no reader can detect. The new one has a guard write it, but checks only the record's time, and does not wait for the limit. |
+| certificate `TestVerifierRefusesACouncilFileThatIsNotConfirmed`; wire `TestClockReplyCarriesItsFlags`, renamed | Stricter: each keeps its assertions and has more. |
+| sim `TestRollingRestartAfterClockCorrectionKeepsDeciding` | Stricter: its 2 s count from the restart. |
+| state `snapshot-v6.bin` | Required: a change set that no check reads no longer writes the row `checked state`, which is the only string that differs. Rules 6 are unreleased, and the fixtures of the earlier rules are unchanged. |
+| state `TestChecksOfAProposalExpireOnlyAfterAnotherChange` | The old form was wrong: it required a check to outlast a new principal, which can disable a restriction. A check must now outlast a suspension, for a minute instead of one block. |
+| state `TestPrecheckIsIgnoredOnceTheRegistryHasChanged` | Required: only a waiver lets both reviews share a block. It still requires the second to be stale. |
+| state `TestProposalThatDisablesARestrictionIsNotInstalledWithoutAnAdmission` | As strict: a literal 5 s replaces the deleted constant. |
+| state `TestUseOfBreakGlassStaysListedBehindAnyNumberOfLaterOnes`, replaced | An expected failure before and after. The new one requires that the displaced use can be acknowledged, and a passing test requires its count. None requires its listing. |
+| state `TestLargeInputGetsATurnBesideFloods`, moved | Stricter: 44 blocks instead of 160, five times in a row. |
+| audit `TestAuditReadsHeldSegmentsBeforeTheStart`; sim `TestLeaderWithTwoCutsForOneHeightIsConvicted` | Stricter: neither is an expected failure now. |
+| consensus `restarted_leader_beside_a_liar`, `TestFenceCoversEveryEarlierVoteOfASmallModel` | Required: the transcript let a restarted leader cut a height again, which now convicts it. The model has the old condition for a member without its disk. |
+| promises `checkAnswer`, `checkTimeline` | The first is stricter. The second computes the same condition in another way. |
+| promises `recordRun` | It derives its keys before the start, and has the lab's setting for garbage collection. That shortens the measured waits, but changes no limit and no rate. |
+| The lab's targets; sim `padding-leader-beside-a-busy-principal`, `observeCut`; provision `TestGenesisHoldsARegistryOfAnySize` | Stricter, or with a higher load. |
+| Forged cuts in `ordering`, `sim`, `lab` and `test/membership`; the disabled rule of a restarted leader; `largest_test.go`; `links_test.go`; statesync `large_snapshot_test.go`; state `inheritance_test.go` | The same assertions, for a new signature, field or helper. |
