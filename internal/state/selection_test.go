@@ -111,7 +111,6 @@ func TestManyPrincipalsFillABlockWithUrgentAndOldRequestsFirst(t *testing.T) {
 	require.Equal(t, "the newest request is ordered", keys[inputs[userCount-1].Key()], false)
 }
 
-// The floods are costly too, and older, so only a draw can order it.
 // In an incident, about as many principals as there are floods can each have a request for a fleet waiting.
 func TestCostlyFirstInputsGoBeforeTheExcessOfFloods(t *testing.T) {
 	h := newSelectionHarness(t, 2*floodCount)

@@ -108,7 +108,7 @@ func TestWrongTestNamesAreFound(t *testing.T) {
 		"a/a_test.go":              {Data: []byte("package a\nfunc TestFixed() {}\nfunc TestListed() { require.ExpectFailure() }\nfunc TestOmitted() { helper() }\nfunc helper() { require.ExpectFailure() }")},
 		"b/b_test.go":              {Data: []byte("package b\nfunc TestOther() { helper() }")},
 		"README.md":                {Data: []byte("`TestOther`, `-run TestFix` and `TestFix`\n## Known issues\n`TestListed/case` `TestFixed`")},
-		"pages/a.md":             {Data: []byte("`TestGone`. `TestFixed` is an expected failure, and `TestListed` is an expected failure.")},
+		"pages/a.md":               {Data: []byte("`TestGone`. `TestFixed` is an expected failure, and `TestListed` is an expected failure.")},
 		"journal/changed-tests.md": {Data: []byte("`TestGone`")},
 	}
 	expected := []string{
