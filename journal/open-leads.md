@@ -7,6 +7,9 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 - A report's backlog is bounded in rows, not in bytes.
 - By estimate, a client cannot follow over 2,000 membership changes at once, or read 64 pending requests with 680 uncounted reviews each.
+- From reading: the monitor counts its own state file as a claim, so it can skip one of only two members that answer. A report on held segments may show a request as pending or unused if its later entries are deleted.
+- The count of displaced uses of break-glass omits those from before rules version 6. It showed 12 of 21 in one run.
+- The console shows the evidence of two cuts as prepare statements of epoch 0. Such evidence has not been logged or replayed under rules versions 1 to 5.
 
 ## Could deny what should be allowed
 
@@ -33,7 +36,11 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
 - `bulwark-lab history --redeem` writes at most 57,000 entries a second on 32 cores, so no backfill or set of shards has been measured on a log of over 9 million entries, and a backfill at only one size.
 - `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
-- Released clients list leases without `block_time_us`, and so may time out while leases change quickly.
+- From reading: a light client's usual latency follows a slower council only after about seven answers. If the delay rises to 850 ms, a withheld call can meanwhile wait 1.45 s.
+- From reading: one false refusal takes a valid submission that is slower than 600 ms to 2f + 1 members. One very slow lone retry keeps a client's target latency high until the next one.
+- From reading: a principal's backoff also delays its urgent copies. A snapshot start writes a whole snapshot before the member votes.
+- When the membership changed in an overload, a client with a backlog returned nothing for 2 to 4 s, and its timeouts advised a current `council.json`.
+- With three of four members convicted, in a build without the fence, the view changed every 10 to 20 ms.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
 - `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.
 - Ten faulty senders can shrink a member's rebroadcast window (`internal/mempool/rebroadcast.go`), and one member's lasting refusal may end the pacing of a shed call.
@@ -52,6 +59,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 ## Never tried on real processes
 
 - A full table of open attempts, and a full shared table of unacknowledged uses.
+- The bulk catch-up of a voting member that the others outrun, the runbook "Rolled-back member", and the portal behind a load balancer.
 
 | Area | Untried |
 |---|---|

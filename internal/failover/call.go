@@ -12,6 +12,7 @@ type Call struct {
 	principal string
 	plan      ReadPlan
 	startedAt time.Time
+	refusedAt time.Time // since when a submission may lack only the refusals of silent members
 	// deadline is zero if the call has none.
 	deadline time.Time
 	caller   Caller

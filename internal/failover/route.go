@@ -21,6 +21,9 @@ func (r *Router) routeCall(call *Call, now time.Time) (dueAt time.Time) {
 	}
 	missingCount, dueAt := r.countMissingAttempts(call, now)
 	if !call.isSubmission() || call.mayLackOnlyWithheldClaims(r.membership.FaultLimit()) {
+		if call.isSubmission() && call.refusedAt.IsZero() {
+			call.refusedAt = now
+		}
 		if unaskedCount, timeoutAt := r.countUnaskedMembers(call); now.Before(timeoutAt) {
 			dueAt = selectEarlierTime(dueAt, timeoutAt)
 		} else {
@@ -55,7 +58,11 @@ func (r *Router) countUnaskedMembers(call *Call) (count int, timeoutAt time.Time
 	} else {
 		timeout *= withheldReadFactor
 	}
-	return min(count+r.membership.FaultLimit(), len(r.endpoints)) - len(call.attempts), call.startedAt.Add(timeout)
+	startedAt := call.startedAt
+	if call.isSubmission() { // honest members can delay a refusal until it is final
+		startedAt = call.refusedAt
+	}
+	return min(count+r.membership.FaultLimit(), len(r.endpoints)) - len(call.attempts), startedAt.Add(timeout)
 }
 
 // isWaitingForInvitation reports that a member has refused the call for overload, and no later attempt has got a claim.
