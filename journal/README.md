@@ -20,6 +20,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [real-client-in-simulator](real-client-in-simulator.md): Simulating the real routing and admission, what their copies hid, and why light clients collapse
 - [stage-timings](stage-timings.md): Where a member measures the stages of a request, and why only the slowest is logged
 - [where-the-time-goes](where-the-time-goes.md): The phases of a request and of a block on separate machines, beside their limits
+- [shared-cases](shared-cases.md): The testers' scripts after the fixes
 - [overload-limits](overload-limits.md): The origins' limits in an overload
 - [slow-origins](slow-origins.md): Calls at a slow member
 - [responsive-relays](responsive-relays.md): Responsive relays, and votes without bundles

@@ -73,7 +73,22 @@ Each figure is one run with `--redeem 0.9`, during the floods. Other tenants too
 The busiest four principals had 60% of the waits over 1.5 s. The false report of an overload had hidden this, by keeping the copies back. My first guess, the load machines' own CPU, held for only two of twenty.
 
 The product reports that shortage only from a delay of 500 ms. Without that condition the clients' batching raised a p99 in `TestStabilityUnderColluders` from 313 to 556 ms.
-**On such hosts the bound of 1.2 s is still missed, and the timeout gains nothing there.** It helps where the members have CPU time to spare and a leader is slow.
+**On such hosts the bound of 1.2 s is still missed, and the timeout gains nothing there.**
+The better rows of `withhold-slow-colluders-light` show no gain either: the slow leader was replaced in both, and stayed in the run before.
+
+## The final runs
+
+The [manual](../docs/performance-machines.md#scenarios) has three runs of each scenario on `8ae9d136`, which includes the condition of 500 ms. They have the clients' records, but no traces of the members.
+
+| Miss | What the records show |
+|---|---|
+| `withhold-slow-colluders-light`, first run | The leader stayed, and the longest wait was 1,844 ms, against 1,801 before the timeout. 536 of 27,948 requests took over 1.2 s, at every site. Their median was 1,114 ms until their cut and 186 ms after it. That fits a copy at 600 ms that then waits 500 ms for the slow leader, so **the timeout does not meet the bound here**. |
+| The same, other runs | The leader was replaced after 0.6 s. In the third, 36 requests took over 1.2 s, with a median of 1,193 ms until their cut, and a member lost 2.2 of its 4 cores to other tenants. The wait of 3,368 ms, and a redemption of 1,491 ms in the second, are not traced. |
+| `relays-colluders`, third run | A member lost 2.3 cores, against at most 0.9 in the two runs that met the bound, and the median wait doubled. An [earlier trace](overload-limits.md) found that the quorum then waits for that member. |
+| `lie-colluders-light` | The longest waits are those of series 4 before the timeout, 1.4 to 1.6 s against 1.5 and 1.9. |
+| `ten-leaders-mute-light`, third run | Ten views took 44 ms more than the target. It is within the promised 5 s. |
+
+`steady-light --redeem 0.9` for 15 s had a p99 of 96, 113 and 117 ms at the worst site, and no failed call. It did not alternate with an earlier build, so it shows only that the cost is not large.
 
 ## Cost in an honest overload
 
@@ -86,10 +101,10 @@ After that overload the backlog caused 4.2 submissions a request for 5 s, agains
 
 ## The search
 
-After the last change, `bulwark-lab search --duration 4m --seed 51` made 708 runs, in which liars could also refuse calls. None exceeded a bound, and the worst reached 74% of one. That is far less than the 30 minutes that a search should have.
+`bulwark-lab search --duration 30m --seed 5151` ran on `8ae9d136` with six threads, and its liars could also refuse calls. It found no call without an answer.
+It found bounds that are missed beside a restart: a p99 of up to 544 ms against 450, and withheld calls of light clients that waited 1.27 and 1.42 s against 1 s, because no honest member admitted them earlier.
 
 ## Still open
 
-- The condition of 500 ms on a shortage of CPU was added after the fourth series, so those runs do not cover it.
 - A site's return: the simulator's returning clients waited at most 341 ms after a partition of 16 s, so it does not show the 2 s of real machines. Its members' connections resume at once.
 - A leader that stays can hold a withheld call for its delay twice, which misses the p99 of 450 ms. Only a copy of every call after about 150 ms would meet that.

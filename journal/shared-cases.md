@@ -1,0 +1,17 @@
+# The testers' scripts after the fixes
+
+Earlier testers left about 260 scripts that each show one bug on real processes. Of the 254 that ran on `60102035`, beside other load, 236 passed, and the others are below.
+The five of `core` and three of `storage` did not run. No script ran without its trigger.
+
+These scripts no longer reached their check. A ported copy of each passed, on that commit or on `db865f4b`.
+
+| Scripts | Why | Change |
+|---|---|---|
+| `proxy_403_uses_fleet` | Its relay was too slow under load. In one run `get` lacked the redeemed resources, which did not recur. | The relay looks up one socket. |
+| `deleted_evidence_breaks_list`, `new_member_never_joins_after_deletion`, `raised_retention_still_deletes` | `DefaultLayout` moved to package `segment`. | The import |
+| `accepted_votes_expire_in_backlog`, `followers_withhold_batches`, `mutated_messages` | Votes no longer travel in bundles. | The faulty member sends plain votes. |
+| `archive_stall_blocks_reads`, `backfill_from_evicted_peers`, `genesis_replay_after_one_refusal` | A segment's f + 1 holders never evict it. | The script waits for the other members. |
+| `forged_certificate_redirects_redeem`, `forged_membership_is_stored`, `forged_transition_stops_proxy` | Commands cache the latest membership in the home directory. | The forger and each victim have their own. |
+| `lost_disk_trusts_retired_keys` | Members erase retired keys. | The script does not remove them. |
+
+Four others were already known to be outdated, and were not ported: `proof_lost_in_restart`, `votes_minutes_apart_not_logged`, `scan_accuses_members_after_rotation` and `halted_council_has_no_checkpoint`.
