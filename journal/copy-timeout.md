@@ -101,8 +101,16 @@ After that overload the backlog caused 4.2 submissions a request for 5 s, agains
 
 ## The search
 
-`bulwark-lab search --duration 30m --seed 5151` ran on `8ae9d136` with six threads, and its liars could also refuse calls. It found no call without an answer.
-It found bounds that are missed beside a restart: a p99 of up to 544 ms against 450, and withheld calls of light clients that waited 1.27 and 1.42 s against 1 s, because no honest member admitted them earlier.
+`bulwark-lab search --duration 30m --seed 5151` made 4,201 runs on `8ae9d136`, in which liars could also refuse calls. Ten shrunk strategies exceeded a bound. None is traced or fixed.
+
+| Finding | Result |
+|---|---|
+| Floods of fleets and a member that withholds, beside a restart, with four members | **A request was admitted after 332 ms, and had no certificate when the run stopped after 3 s.** With 31 members the longest wait was 1.7 s. It is `testdata/open-findings/fleet-floods-beside-a-restart.json` in `internal/sim`. |
+| Four with withheld calls | Waits of 1.08 to 1.53 s against 1 s. In three, no honest member had admitted the call before 1.3 s. Before shrinking, one waited 1.86 s under a Byzantine leader. |
+| Four with a leader that stays | A p99 of 474 to 544 ms against 450, and 634 before shrinking |
+| Floods of large urgent requests and fleets, beside a restart | A correct leader of 31 was replaced. |
+
+The search also reported a panic, which was [the simulator's own](bugs/tests/adversary-panics-on-unknown-signer.md).
 
 ## Still open
 

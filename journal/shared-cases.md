@@ -1,7 +1,7 @@
 # The testers' scripts after the fixes
 
 Earlier testers left about 260 scripts that each show one bug on real processes. Of the 254 that ran on `60102035`, beside other load, 236 passed, and the others are below.
-The five of `core` and three of `storage` did not run. No script ran without its trigger.
+Six more passed on `02121c0b`. `lost_object_not_uploaded_again` then waited in vain for an eviction, like three scripts below, and was not ported. `pause_collapses_throughput` is outdated, and did not run. No script ran without its trigger.
 
 These scripts no longer reached their check. A ported copy of each passed, on that commit or on `db865f4b`.
 

@@ -262,3 +262,12 @@ func TestNewViewWithoutTheHighestLockIsRefused(t *testing.T) {
 	s.require(isForged, "a new view that omits the lock of its view changes")
 	s.require(getStatus(s.nodes[2]).View > 1, "a view after the one of that leader")
 }
+
+func TestAdversaryIgnoresAViewChangeOfAnUnknownSigner(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4, 1)
+	viewChangeCount := len(s.adversary.viewChanges)
+	statement := certificate.SignedStatement{Statement: certificate.Statement{Kind: certificate.KindViewChange, Epoch: 1, View: 1}, Signer: 200}
+	s.adversary.observeMessage(s.nodes[1], &wire.ViewChange{Statement: statement})
+	s.require(len(s.adversary.viewChanges) == viewChangeCount, "no stored view change")
+}
