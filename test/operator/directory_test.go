@@ -50,7 +50,8 @@ func TestInspectReportsWhatASurvivorLacks(t *testing.T) {
 	c.stopMembers(0)
 	arguments := []string{"member", "inspect", "--dir", c.getMemberPath(0)}
 	c.removeFiles(0, "keys")
-	c.checkMatch(`"certified_log_size":\d+(,"missing_height":\d+)?}`, c.runCommand(exitSuccess, append(arguments, "--json")...))
+	// The members log statements after the change, so the stop can leave one in the WAL alone.
+	c.checkMatch(`"certified_log_size":\d+(,"missing_height":\d+)?(,"wal_entries":\[.+\])?}`, c.runCommand(exitSuccess, append(arguments, "--json")...))
 	c.removeFiles(0, "data/wal")
 	c.checkMatch("WAL is missing or damaged", c.runCommand(exitSuccess, arguments...))
 }
