@@ -176,13 +176,12 @@ func (m *filteredMember) forgeCut(original *wire.Cut, part []byte) *wire.Cut {
 }
 
 func TestSuccessorReplacesALeaderThatAltersOrWithholdsAPart(t *testing.T) {
-	t.Parallel()
+	// The members run in this process, so the cases share its threads with no other test.
 	for name, forgePart := range map[string]func(part []byte) []byte{
 		"alters":    func(part []byte) []byte { return bytes.Replace(part, []byte("pump/"), []byte("dump/"), 1) },
 		"withholds": func([]byte) []byte { return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			s := createSuccessor(t)
 			var attacker atomic.Pointer[filteredMember]
 			var forgedCount atomic.Int64
