@@ -10,11 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/queryframe"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // updateEachMillisecond calls UpdateCouncil for 200 ms, and returns the longest wait.
@@ -133,6 +136,11 @@ func TestFaultyQueryFramesDelayNoConfirmationForLong(t *testing.T) {
 			send(nil)
 			send(nil)
 		}},
+		"a flood of answers": {1, func(_ []byte, send func([]byte)) {
+			for range queryframe.MaxUnansweredCount {
+				send(require.Value(proto.Marshal(&bulwarkv1.GetCouncilResponse{IsVoting: true, HasRecentHeader: true})))
+			}
+		}},
 	} {
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 			for _, member := range council.Members[:test.faultyCount] {
@@ -144,6 +152,16 @@ func TestFaultyQueryFramesDelayNoConfirmationForLong(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMembersWithoutQueryFramesDelayNoConfirmationForLong(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, _, streamedCount := connectDevice(t, council, council.DialWithoutQueryFrames)
+		if longest := updateEachMillisecond(t, c); longest > 500*time.Millisecond {
+			t.Errorf("the longest wait is %s, expected at most 500 ms", longest)
+		}
+		require.Equal(t, "the count of query frames", streamedCount.Load(), 0)
+	})
 }
 
 func TestSlowRedemptionsSpaceTheConfirmations(t *testing.T) {

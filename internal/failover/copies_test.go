@@ -140,7 +140,12 @@ func TestCallsWithheldDuringAnOverloadAreCopiedSoonAfterIt(t *testing.T) {
 // Floods beside a high honest load keep the members overloaded for as long as they last.
 func TestWithheldCallsGoToThePoolInALastingOverload(t *testing.T) {
 	const callCount = minCopyCount
-	for usualLatency, queueTime := range map[time.Duration]time.Duration{0: maxQueueTime, wholePoolAge: 2 * wholePoolAge, time.Minute: maxQueueTime} {
+	for usualLatency, test := range map[time.Duration]struct{ queueTime, copyDelay time.Duration }{
+		0:            {maxQueueTime, timelyLatency},
+		wholePoolAge: {2 * wholePoolAge, timelyLatency},
+		time.Minute:  {maxQueueTime, timelyLatency + stepMargin}, // the margin of an overdue call is at its maximum
+	} {
+		queueTime := test.queueTime
 		c := newTestClient(t, "a", "b", "c")
 		c.usualLatency = usualLatency
 		c.setReports(&bulwarkv1.LoadReport{IsOverloaded: true})
@@ -149,7 +154,7 @@ func TestWithheldCallsGoToThePoolInALastingOverload(t *testing.T) {
 		}
 		c.runFor(queueTime)
 		require.Equal(t, "submissions within "+queueTime.String(), c.countSubmissions(), callCount)
-		c.runFor(wholePoolAge)
+		c.runFor(test.copyDelay)
 		require.Equal(t, "submissions after "+queueTime.String(), c.countSubmissions(), 3*callCount)
 	}
 }

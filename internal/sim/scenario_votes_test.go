@@ -30,6 +30,26 @@ func TestEachVoteGoesOnceToEachRelay(t *testing.T) {
 	}
 }
 
+func TestRelaysThatSuppressVotesOrQCsCostOnlyOneDelay(t *testing.T) {
+	t.Parallel()
+	withholdCommitQCs := func(a *adversary, from *node, message wire.Message, targets []*node) bool {
+		return carriesVote(message, certificate.KindCommit) && a.withholdQCs(from, message, targets)
+	}
+	for name, suppress := range map[string]rewrite{
+		"withheld QCs": (*adversary).withholdQCs, "withheld commit QCs": withholdCommitQCs, "forged QCs": (*adversary).forgeQCs,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startRelayScenario(t, 1, 2, 3, 4)
+			s.require(s.countRelayUsers(1) == 5, "member 1 to be the relay of its site")
+			s.adversary.rewrites = []rewrite{suppress, (*adversary).withholdVotes}
+			s.requireLongestWait(s.nodes[5:], relayedLoadInterval, 400*time.Millisecond, 150*time.Millisecond)
+			s.requireLongestWait(s.nodes[5:], 10*time.Millisecond, time.Second, 60*time.Millisecond)
+			s.require(s.countRelayUsers(1) == 0 && getStatus(s.nodes[0]).View == 0, "another route and no view change")
+		})
+	}
+}
+
 func TestForgedVoteCannotGetRelayIgnored(t *testing.T) {
 	t.Parallel()
 	s := startRelayScenario(t, 6)

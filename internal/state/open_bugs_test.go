@@ -75,3 +75,11 @@ func TestPortalCannotUseATouchAnHourLater(t *testing.T) {
 	}
 	require.ExpectFailure(t, "an hour after the touch", err)
 }
+
+// Of four members, one is down and the faulty one does not log the step.
+func TestApprovalEndsByTheWallClocksIfFaultyMembersHideATimeStep(t *testing.T) {
+	h := newHarness(t, setPolicy(attemptPolicy))
+	approval := h.submit("ann", newAction("once", "rtu/1"), permitted)
+	h.logTimeLag(2, 30*time.Minute)
+	require.ExpectFailure(t, "the reason is permitted", h.checkReason("device", h.newUse(certificate.RequestRedeem, approval), approvalExpired))
+}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,7 +52,15 @@ func TestInspectReportsWhatASurvivorLacks(t *testing.T) {
 	arguments := []string{"member", "inspect", "--dir", c.getMemberPath(0)}
 	c.removeFiles(0, "keys")
 	// The members log statements after the change, so the stop can leave one in the WAL alone.
-	c.checkMatch(`"certified_log_size":\d+(,"missing_height":\d+)?(,"wal_entries":\[.+\])?}`, c.runCommand(exitSuccess, append(arguments, "--json")...))
+	output := c.runCommand(exitSuccess, append(arguments, "--json")...)
+	c.checkMatch(`"certified_log_size":\d+(,"missing_height":\d+)?(,"wal_entries":\[.+\])?}`, output)
+	var report struct {
+		Entries []struct{ Request json.RawMessage } `json:"wal_entries"`
+	}
+	require.NoError(t, json.Unmarshal(output, &report))
+	for _, entry := range report.Entries {
+		require.Equal(t, "the request of an entry that only the WAL has", string(entry.Request), "")
+	}
 	c.removeFiles(0, "data/wal")
 	c.checkMatch("WAL is missing or damaged", c.runCommand(exitSuccess, arguments...))
 }
