@@ -537,3 +537,29 @@ By a model that wrote none of them. It read the changed and deleted lines of tes
 | promises `recordRun` | It derives its keys before the start, and has the lab's setting for garbage collection. That shortens the measured waits, but changes no limit and no rate. |
 | The lab's targets; sim `padding-leader-beside-a-busy-principal`, `observeCut`; provision `TestGenesisHoldsARegistryOfAnySize` | Stricter, or with a higher load. |
 | Forged cuts in `ordering`, `sim`, `lab` and `test/membership`; the disabled rule of a restarted leader; `largest_test.go`; `links_test.go`; statesync `large_snapshot_test.go`; state `inheritance_test.go` | The same assertions, for a new signature, field or helper. |
+
+## Every test of the fifth release that is gone
+
+By a model that wrote none of these changes. Thirteen tests of `985428ab` are gone, and the reviews above cover three. It ran each test that it added or changed.
+
+| Test | What checks its properties now |
+|---|---|
+| relay `TestBundleWaitsBrieflyForTheRestOfTheSite`, `TestSiteIsCriticalWhileItsBundlesCompleteTheQuorum` | Nothing has to: a relay forwards no vote, so none waits, and no site is critical. |
+| relay `TestRelayTakesVotesDirectlyWhileBundlesAreLate` | A relay always takes votes directly: `TestChoiceOfRelay`. `TestMemberWaitsBeforeItTriesAnotherRelayOrTheSame` has a user's fallback and its return. |
+| relay `TestVotesGoDirectlyOnlyWhereABundleWillNotDo` | `TestVotesGoToEveryMemberWithoutARelay` requires the recipients of its second case at all times. |
+| sim `TestOnlyCriticalSitesSendVotesBesideTheirBundles` | `TestEachVoteGoesOnceToEachRelay` has the exact recipients. That is up to 248 votes between sites for a block, against 124 votes and 80 bundles, which is [the choice](responsive-relays.md) of the new design. |
+| sim `TestRelaysThatSuppressVotesCostOneShortDelay` | **A gap, now closed.** `TestByzantineRelaysCostOneShortDelay` has its first limit of 150 ms, but nothing required 60 ms afterwards, or withheld only the commit phase. `TestRelaysThatSuppressVotesOrQCsCostOnlyOneDelay` has both, with the old loads and limits. |
+| sim `TestVoteSplitBetweenBundlesIsConvicted` | `TestVoteSplitBetweenRelaysIsConvicted` has the same limits, and each vote reaches only one honest member. |
+| client `TestDeviceConfirmsOnStreamsBeyondTheirLifetime` | Renamed `TestDeviceConfirmsByQueryFramesBeyondTheIdleTimeouts`, with the same counts. |
+| client `TestFaultyConfirmStreamsDelayNoConfirmationForLong` | **Two gaps, now closed.** `TestFaultyQueryFramesDelayNoConfirmationForLong` had only one unsolicited answer, which was empty, and now also has a flood of valid ones. Its members all negotiate query frames, so `TestMembersWithoutQueryFramesDelayNoConfirmationForLong` has the case of an earlier release. |
+| failover `TestWindowFollowsTheSuccessesInAnOverload` | Its limit by the successes [was a bug](bugs/api/client-withholds-its-own-calls.md), and `TestClientThatGetsLateAnswersFromAllMembersSendsEveryCall` requires the opposite. `TestWindowSkipsACallThatHasWaitedUntilJustBeforeItsDeadline` and `TestWindowAdmitsOldestCallAfterSuccessAndNewestAfterFailure` have the rules that remain. |
+
+The same model looked again at the tests that those reviews call looser:
+
+| Test | Verdict |
+|---|---|
+| operator `TestInspectReportsWhatASurvivorLacks` | The old pattern was wrong, since members log statements after the change. The wider one still refused every field of a loss, but accepted any entry in the WAL, even the change itself. No such entry may now hold a request. |
+| failover `TestWithheldCallsGoToThePoolInALastingOverload` | Restored to 100 ms, and the copies take 25 and 45. The case with a latency of a minute has 110 ms, because the margin of an overdue call is itself 100 ms there. |
+| promises `checkTiming` | The old form was wrong, and stays changed. `checkAnswer` reports every refusal that it leaves out, except that of an inactive principal's altered retry, which P7 does not cover. |
+| ordering `TestLateLeaderGetsNoInlineInputs` | It stays. The 2 s were a constant of the product, and [a bug](bugs/consensus/stall-closes-inline-path-for-seconds.md) for a first stall. The test checks the present value from both sides. |
+| sim `isBlockedByFence` | It stays. The old form called a view change wrong that [P7 requires](bugs/consensus/trickled-votes-outlast-a-fence.md). |

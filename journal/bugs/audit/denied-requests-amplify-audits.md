@@ -11,6 +11,4 @@ A model that tested the release found three ways in which any principal could do
 A first budget counted only the windows. Thirty invented IDs then still cost 5 s, since finding the ends of a window takes about 0.15 s. So those searches and each miss now count too.
 One budget for the whole command would have let one principal remove the targets of everyone's refusals. A filter by principal cannot skip a lookup, because the cited request may be a proposal that changes that principal.
 
-**Left.** A command that prints a denied proposal still verifies its attestations, within those limits. The expected failure is `TestExportVerifiesNoAttestationOfAnUnreadProposal`.
-
 Printing a proposal that was denied at once still verified its attestations. The audit commands now describe it without them, and say so (`TestExportVerifiesNoAttestationOfAnUnreadProposal`).

@@ -19,8 +19,8 @@ list of 100 sites, and the certificate named an approver whom a forbid excluded 
 would let three principals grow the state without a bound.
 
 **What stayed open until [approver proofs](../../approver-proofs.md).** A model that tested the fix redeemed an approval from before the switch after its surplus approver's suspension (`rules/old_approval_ignores_surplus_approver`).
-No rule can tell that approver from any other holder of the role: the state and the approval's entry have the same bytes whoever gave the review, as the expected failure
-`TestApprovalFromRules3NeedsItsSurplusApprover` checks. A member that starts from a snapshot may lack the review's entry.
+No rule can tell that approver from any other holder of the role: the state and the approval's entry have the same bytes whoever gave the review, as
+`TestApprovalFromRules3NeedsItsSurplusApprover` showed while it was an expected failure. A member that starts from a snapshot may lack the review's entry.
 Denying whenever any holder is inactive would let [one unrelated suspension](unreviewed-fleet-blocked-after-upgrade.md) block every earlier reviewed approval, although its required approvers are active. The window is at most 30 days.
 
 **Costs.** Such an entry has the names, and the snapshot of version 4 has one more table. With over 16 approvers, the suspension of one who was excluded after their review also stops the approval.

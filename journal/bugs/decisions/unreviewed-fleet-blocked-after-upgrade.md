@@ -12,5 +12,5 @@ A freeze that ended before the switch leaves no record, so a fleet of version 2 
 A member that starts from a snapshot may lack the approval's entry, so reading the log would make members disagree. Accepting every fleet without reviewers would let a fleet of version 2 outlive its reviewers' keys, which is worse.
 An exact fix needs the approval's certificate in each redemption, and so a new kind of proof entry. The window is at most 30 days, and a denial consumes nothing.
 
-**Tests.** `TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension` and `TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole`. The expected failures are
+**Tests.** `TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension` and `TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole`. Two others were expected failures until the approver proofs:
 `TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch` and `TestFleetFromRules2NeedsTheReviewerOfAFreezeThatEndedBeforeTheSwitch`.

@@ -11,7 +11,6 @@
 A council from `ParseCouncil` has no file beside which a confirmation could be, and at first had no limit. It is now dated by the start of its membership, as package `client` dates it. Such a program fails after 30 days
 with an error that names `LoadCouncil` and `NoMaxPinAge`.
 
-**Limits.** A confirmation that a fast clock has written lasts longer by that clock's error, once the clock is corrected. Dating it by the members' clocks would make a device whose clock stays fast permanently stale,
-and a reader cannot tell the two apart. A clock that is set back prolongs a pin in the same way, so the limit is only as good as the local clock.
+**Limits.** A confirmation that a fast clock had written lasted too long, which was [fixed later](fast-clock-prolongs-pin.md). A clock that is set back still prolongs a pin, so the limit is only as good as the local clock.
 
 **Tests.** `TestVerifierRefusesACouncilFileThatIsNotConfirmed`, and "age of the council file" in the TypeScript verifier.

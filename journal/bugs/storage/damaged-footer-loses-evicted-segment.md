@@ -9,7 +9,7 @@
 **Fix.** A reader that finds the index damaged scans the object from its start. The member reports the object, restores the segment from it, and
 uploads it with a new index.
 
-**What cannot be fixed.** Whoever can overwrite the only copy of a frame destroys it. A retention on every member with one bucket is the operator's
-choice to keep one copy, and no code on a member can recompute entries from their hashes.
+**What cannot be fixed.** Whoever can overwrite the only copy of a frame destroys it. No code on a member can recompute entries from their hashes.
+The archive no longer has the only copy, since each segment now has f + 1 [holders](../../segment-holders.md).
 
 **Test.** `TestEvictedObjectWithADamagedFooterIsRestoredFromItself`.
