@@ -8,4 +8,4 @@
 
 **Fix.** A member that knows of no retention always uploads. If it was only cut off, it deletes those objects again once it has caught up.
 
-**Test.** `TestRemovedMachineDoesNotUndoADeletionInTheArchive` covers the archiver's part. No test covers the member's condition.
+**Tests.** `TestMemberWithoutARetentionAssumesNoDeletionAfterALongHalt` and `TestRemovedMachineDoesNotUndoADeletionInTheArchive`.
