@@ -23,7 +23,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 ## Could cause delays
 
 - A search of 7 minutes found four strategies that exceed a bound by 2 to 41%, all with light clients whose calls a member withholds. They fail without the fixes of the manifests too.
-- A principal's urgent requests may starve its own large fleet. A Byzantine origin may stretch the timer for a lost batch to the commit timeout. False votes may be charged to an honest relay's limiter of evidence.
+- A principal's urgent requests may starve its own large fleet. A Byzantine origin may stretch the timer for a lost batch to the commit timeout.
 - A correct leader was replaced once as a period of slow fsyncs ended, and not in four repetitions.
 - A Byzantine origin ignores the shares, so only the builder's 176 to 288 units a block limit its floods.
 - Ten members that send only valid messages can each draw 10 MB/s of cuts, batches and blocks from every member, and send it 32 MB/s. No scenario does that for long.
@@ -43,7 +43,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - With three of four members convicted, in a build without the fence, the view changed every 10 to 20 ms.
 - The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
 - `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.
-- Ten faulty senders can shrink a member's rebroadcast window (`internal/mempool/rebroadcast.go`), and one member's lasting refusal may end the pacing of a shed call.
+- One member's lasting refusal may end the pacing of a shed call.
 - A thousand light clients that were short of CPU spent a fifth of it on membership polls during `ten-leaders-mute`, and waited 20 s. Such polls may sustain themselves.
 - Small councils on 2 or 3 cores took 13 to 17 s to drain a backlog, or did not recover, when 15 to 50% of the calls came from new clients. Without new clients they took 0.1 s.
 - After a pause of 11 members for 30 s, 30 gateways took 35 s to drain 9,000 calls.
@@ -53,7 +53,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## The manual
 
-- No test runs the commands of `docs/engineer.md` or `docs/deployment.md`. One checks only that their commands and flags exist, so an example that the policy denies can go unnoticed.
 - The examples of `docs/audit.md` work, but its sections from "Mirror" on are hard to read on a first pass. They use "frame", "QC" and "tile" with no link to the glossary, which lacks "tile".
 
 ## Never tried on real processes
@@ -78,4 +77,3 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 - About f Byzantine members that withhold their echoes can lower the council's median [response delay](responsive-relays.md). On links with jitter, honest members might then report a lag of up to 120 ms, and clients would prefer others.
 - After a lasting rise of the round trips, the simulator shows an inflated response delay for about a minute, which can distort the choice of relays.
-- No simulation covers the [logged checks of a proposal](logged-proposal-checks.md), because the simulator's proposals carry `ignore-problems`.

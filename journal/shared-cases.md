@@ -1,7 +1,7 @@
 # The testers' scripts after the fixes
 
 Earlier testers left about 260 scripts that each show one bug on real processes. Of the 254 that ran on `60102035`, beside other load, 236 passed, and the others are below.
-Six more passed on `02121c0b`. `lost_object_not_uploaded_again` then waited in vain for an eviction, like three scripts below, and was not ported. `pause_collapses_throughput` is outdated, and did not run. No script ran without its trigger.
+Six more passed on `02121c0b`. The last two are among the ports at the end of this page. No script ran without its trigger.
 
 These scripts no longer reached their check. A ported copy of each passed, on that commit or on `db865f4b`.
 
@@ -14,4 +14,13 @@ These scripts no longer reached their check. A ported copy of each passed, on th
 | `forged_certificate_redirects_redeem`, `forged_membership_is_stored`, `forged_transition_stops_proxy` | Commands cache the latest membership in the home directory. | The forger and each victim have their own. |
 | `lost_disk_trusts_retired_keys` | Members erase retired keys. | The script does not remove them. |
 
-Four others were already known to be outdated, and were not ported: `proof_lost_in_restart`, `votes_minutes_apart_not_logged`, `scan_accuses_members_after_rotation` and `halted_council_has_no_checkpoint`.
+Six more were ported afterwards, and passed on `31019870`. Their bugs were fixed before `985428ab`, so each port was also run on older code, where it must fail.
+
+| Script | Change | It fails on |
+|---|---|---|
+| `votes_minutes_apart_not_logged` | The faulty member negotiates the version of the member protocol. | `263f522` |
+| `proof_lost_in_restart` | The same | The parent of its fix, `a646ad76`. It passes on `263f522`, which was not traced. |
+| `scan_accuses_members_after_rotation` | A retired key may already be erased. | `263f522` |
+| `halted_council_has_no_checkpoint` | Its audit commands get the runbook's `--membership`. | `263f522` |
+| `pause_collapses_throughput` | It pauses the members inside a job, where they now verify requests. | `263f522` |
+| `lost_object_not_uploaded_again` | Only the two members that evict have the archive, so no holder can upload the object for them. | `263f522` |
