@@ -54,6 +54,32 @@ func (t *table) checkTitles(lines [][]byte, delimiter rune) error {
 	return nil
 }
 
+// findQuotedRow returns the name of a row that two stray quotes, such as ditto marks, have made part of the cell at columnIndex.
+func (t *table) findQuotedRow(cell string, columnIndex int, delimiter rune) (name string, isFound bool) {
+	lines := strings.Split(cell, "\n")
+	// The first line must complete its row, and the last must reach the same column.
+	if len(lines) == 1 || columnIndex+strings.Count(lines[0], string(delimiter))+1 < t.namedColumnCount ||
+		strings.Count(lines[len(lines)-1], string(delimiter)) < columnIndex {
+		return "", false
+	}
+	nameIndex := slices.IndexFunc(t.columns, func(c column) bool { return c.name == principalColumn || c.name == resourceColumn })
+	for lineIndex, line := range lines {
+		fields, fieldIndex := strings.Split(line, string(delimiter)), nameIndex
+		if lineIndex == 0 {
+			fieldIndex -= columnIndex
+		}
+		if fieldIndex < 0 || fieldIndex >= len(fields) {
+			continue
+		}
+		name = strings.TrimSpace(fields[fieldIndex])
+		firstSegment, _, _ := strings.Cut(name, "/")
+		if t.kind == certificate.ChangePutResource && name != "" && !labelPattern.MatchString(firstSegment) || certificate.ValidateName("principal", name) == nil {
+			return name, true
+		}
+	}
+	return "", false
+}
+
 // identifiesRow reports whether cell holds a public key or a resource path. A
 // capitalized one, such as "Plant/North", is a title unless the table has such paths.
 func (t *table) identifiesRow(cell string) bool {

@@ -47,7 +47,14 @@ func (s nameSpellings) recordName(name, location string) {
 	}
 }
 
-// addRow refuses a row whose name is new, and could be another spelling of a known one. It records any other name.
+// resemblesSeveralNames reports whether the last segment of name has a mark of a pattern or a list, or starts a second path after a space.
+func resemblesSeveralNames(name string) bool {
+	firstSegment, _, _ := strings.Cut(name, "/")
+	lastSegment := name[strings.LastIndexByte(name, '/')+1:]
+	return strings.ContainsAny(lastSegment, `*?[{\,;|`) || strings.Contains(name, " "+firstSegment+"/") && strings.Count(name, "/") > 1
+}
+
+// addRow refuses a row whose name is new, and could be another spelling of a known one, or stand for several. It records any other name.
 func (s nameSpellings) addRow(row *sourceRow) error {
 	name, subject := row.change.Name, principalColumn
 	if row.change.Kind == certificate.ChangePutResource {
@@ -59,6 +66,9 @@ func (s nameSpellings) addRow(row *sourceRow) error {
 	for prefix := range policy.ResourceLineage(name) {
 		if s.hasName(prefix) {
 			break
+		}
+		if resemblesSeveralNames(prefix) {
+			return fmt.Errorf("%s %.80q has a wildcard, a backslash or a list of names, and would be registered literally; give each its own row, or register this name with `governance put-%[1]s`", subject, name)
 		}
 		if known := s[foldName(prefix)]; len(known) > 0 {
 			return fmt.Errorf("%q differs from %q in %s only in case, in a final period or in the format of a number, and would be another %s; use that spelling, or register the new name with `governance put-%[4]s`",

@@ -26,9 +26,10 @@ var (
 	// datePattern matches a cell that is a date, in any order of its fields, or starts with one.
 	datePattern = regexp.MustCompile(`(?i)^(?:[a-z]+,? )?(?:` +
 		`\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?(?:\d\d){1,2}|\d{8}T\d{4,6}Z?|` +
+		`(?:19|20)\d\d[-/](?:0[1-9]|1[0-2])|(?:0?[1-9]|1[0-2])/(?:19|20)\d\d|\d{4}[年년] ?\d\d?[月월].*|\d\d?\.? (?:de )?\pL{3,}\.? (?:de )?(?:19|20)\d\d|` + monthNames + `[- ]+\d\d?|` +
 		`\d\d?(?:st|nd|rd|th|\.)?[- ]?` + monthNames + `(?:[-, ]*(?:\d\d){1,2})?|` + monthNames + `(?: \d\d?(?:st|nd|rd|th)?,?)?[- ]\d{4})(?:$|[T, ]|[+-]\d\d:)`)
 	// boundHeaderPattern matches a header that names a bound, whatever its cells hold.
-	boundHeaderPattern = regexp.MustCompile(`expir|^starts?_?at$|^valid_?(?:from|until|to)$|^(?:start|end)_?(?:date|time)$`)
+	boundHeaderPattern = regexp.MustCompile(`expir|^starts?_?at$|^valid_?(?:from|until|to)$|^(?:start|end|leaving|leave|termination)_?(?:date|time)$`)
 )
 
 // ParseTime parses the bound of a period. It needs an offset, since a wrong guess of the time zone would move the bound by hours.

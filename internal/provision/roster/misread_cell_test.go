@@ -1,0 +1,51 @@
+package roster_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func checkErrorText(t *testing.T, text string, err error, expected string) {
+	t.Helper()
+	if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		t.Errorf("the file %q has the error %v, expected %q", text, err, expected)
+	}
+}
+
+func TestNewResourceThatStandsForSeveralIsRefused(t *testing.T) {
+	registry := newRegistry()
+	registry.ResourceNames = append(registry.ResourceNames, "tank/bay 1, left")
+	for name, expected := range map[string]string{
+		"breaker/clinic/*": "line 2", "breaker/*/1": "line 2", "breaker/c/[1-4]": "line 2", `breaker\north\0007`: "line 2",
+		"breaker/c/1, breaker/c/2": "line 2", "breaker/c/1;2": "line 2", "breaker/c/1 breaker/c/2": "line 2",
+		"breaker/main street/1": "", "tank/bay 1, left": "", "tank/bay 1, left/valve": "",
+	} {
+		text := "resource,critical:bool\n\"" + name + "\",true"
+		checkErrorText(t, text, require.Value(readRosterText(t, text)).Check(registry), expected)
+	}
+}
+
+func TestRowBetweenStrayQuotesIsRefused(t *testing.T) {
+	const header = "resource,critical:bool,note\n"
+	for text, expected := range map[string]string{
+		header + "pump/1,true,\"\npump/2,true,\"":                             `line 2: cell 3 has line breaks, and seems to hold the row of "pump/2"`,
+		header + "pump/1,true,\"old\npump/2,true,x\npump/3,true,duct 8\"":     `the row of "pump/2"`,
+		"note,resource\n\"old,pump/1\nduct 8\",pump/2":                        `the row of "pump/1"`,
+		"principal;roles;site\nann;engineer;\"\nbob;;\"":                      `the row of "bob"`,
+		header + "pump/1,true,\"first line, long\nsecond line\"":              "",
+		"principal,roles,site\nann,\"engineer\nmanager\",\"north\nsouth, 2\"": "",
+	} {
+		_, err := readRosterText(t, text)
+		checkErrorText(t, text, err, expected)
+	}
+}
+
+func TestPartialOrForeignDateOfAPrincipalIsRefused(t *testing.T) {
+	for _, cell := range []string{"Mar-27", "03/2027", "2027-03", "Mar 5", "5 mars 2027", "2027年3月5日", "Fri Mar  5 17:00:00 UTC 2027"} {
+		text := "principal,roles,end\nann,engineer," + cell
+		_, err := readRosterText(t, text)
+		checkErrorText(t, text, err, "would become an attribute")
+	}
+}

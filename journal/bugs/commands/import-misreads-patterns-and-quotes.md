@@ -1,0 +1,14 @@
+# An import registered a wildcard literally, and lost the rows between two stray quotes
+
+**Found by** a model that tested the commands.
+
+**Symptom.** The rows `breaker/clinic/*,true` and `"breaker/c/1, breaker/c/2",true` each registered one resource with that name. Ditto marks turned the rows between them into an attribute. A breaker that the file marked as critical then opened without a review.
+A principal's date such as `Mar-27` or `5 mars 2027` became an attribute.
+
+**Cause.** Only the first segment of a name was examined, and only the lines above the header were searched for rows.
+
+**Fix.** A name that is not registered may have no mark of a pattern or a list. A cell is refused if its first line completes its row, its last line reaches its column, and a line has a name in the name's column. More forms count as dates.
+
+**Limits.** No pattern knows every form of a date. A column with a type, such as `expires_at:int`, stays an attribute, as the manual says.
+
+**Tests.** `internal/provision/roster/misread_cell_test.go`.
