@@ -38,6 +38,7 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 //
 // When next returns, its status goes to QueueResult: a success below 400, and otherwise a failure.
 // The statuses 408, 499, 502 to 504 and those above 511 leave the outcome unknown, and report nothing.
+// So does any error status that next sets after the request's context has ended.
 //
 // A disconnect does not end the redemption. If the client has left by then, next gets a context that ends 5 minutes after that.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {

@@ -86,15 +86,18 @@ func (b *reportingBody) Read(data []byte) (int, error) {
 // statusWriter records the final status that a handler sets.
 type statusWriter struct {
 	http.ResponseWriter
-	status     int
-	isHijacked bool
+	ctx    *trackedContext
+	status int
+	// isStatusLate is true if ctx had ended before the status was set. An error may then be only that of a cancelled call, whose action goes on.
+	isStatusLate bool
+	isHijacked   bool
 	// bodySize counts the written bytes, and hasFailed reports an error of any write.
 	bodySize  int64
 	hasFailed bool
 }
 
-// isComplete reports whether the handler has given request a whole response. One that returns after its
-// caller has left may have stopped before or during the action, whatever it had written until then.
+// isComplete reports whether the handler has given request a whole response. One that can have seen
+// the end of w.ctx may have stopped before or during the action, whatever it had written until then.
 func (w *statusWriter) isComplete(request *http.Request) bool {
 	declaredSize, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
 	hasBody := request.Method != http.MethodHead && w.status != http.StatusNoContent && w.status != http.StatusNotModified
@@ -102,12 +105,12 @@ func (w *statusWriter) isComplete(request *http.Request) bool {
 		return false
 	}
 	// A caller can leave as soon as it has the last declared byte.
-	return request.Context().Err() == nil || w.status != 0 && (err == nil || !hasBody)
+	return !w.ctx.hasEnded() || w.status != 0 && (err == nil || !hasBody || !w.ctx.isObserved.Load())
 }
 
 func (w *statusWriter) WriteHeader(status int) {
 	if w.status == 0 && status >= http.StatusOK {
-		w.status = status
+		w.status, w.isStatusLate = status, w.ctx.hasEnded()
 	}
 	w.ResponseWriter.WriteHeader(status)
 }
@@ -138,13 +141,16 @@ func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // serveAndReport reports nothing if handler panics or takes over the connection, and no success without a complete response.
 func (r *httpReporter) serveAndReport(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
-	recorder := &statusWriter{ResponseWriter: writer}
+	ctx, request := trackCancellation(request)
+	recorder := &statusWriter{ResponseWriter: writer, ctx: ctx}
 	handler.ServeHTTP(recorder, request)
 	if recorder.isHijacked {
 		return
 	}
 	status := cmp.Or(recorder.status, http.StatusOK)
-	r.reportErrorStatus(status)
+	if !recorder.isStatusLate {
+		r.reportErrorStatus(status)
+	}
 	if recorder.isComplete(request) {
 		r.reportSuccess(status)
 	}
