@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -34,10 +35,21 @@ func TestListOfLeasesSpansPagesAndOmitsExpiredOnes(t *testing.T) {
 	})
 }
 
-// The one-way delays to the sites differ by more than a block, so no quorum ever has the same tip.
 func TestListOfLeasesEndsWhileEveryBlockChangesThem(t *testing.T) {
+	checkListsDuringAcquisitions(t, 5, func(c *client.Client, ctx context.Context, signer client.Signer) (int, error) {
+		leases, err := c.ListLeases(ctx, signer, "")
+		return len(leases), err
+	})
+}
+
+func TestListOfLeasesWithoutABlockTimeEndsWhileEveryBlockChangesThem(t *testing.T) {
+	checkListsDuringAcquisitions(t, 2, (*client.Client).CountLeasesWithoutBlockTime)
+}
+
+// The one-way delays to the sites differ by more than a block, so no quorum ever has the same tip.
+func checkListsDuringAcquisitions(t *testing.T, listCount int, countLeases func(*client.Client, context.Context, client.Signer) (int, error)) {
 	apitest.Run(t, 5, func(t *testing.T, council *apitest.Council) {
-		const acquisitionInterval, acquisitionCount, listCount = 5 * time.Millisecond, 400, 5
+		const acquisitionInterval, acquisitionCount = 5 * time.Millisecond, 400
 		c, writer := council.Connect(client.Options{}), council.Connect(client.Options{})
 		var group sync.WaitGroup
 		defer group.Wait()
@@ -55,9 +67,9 @@ func TestListOfLeasesEndsWhileEveryBlockChangesThem(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		for range listCount {
 			minCount := int(certifiedCount.Load())
-			leases := require.Value(c.ListLeases(apitest.NewContext(t), apitest.NewSigner("eng-0001"), ""))
-			if len(leases) < minCount || len(leases) == acquisitionCount {
-				t.Fatalf("the list has %d leases, expected at least the %d certified ones, and an answer before all %d are acquired", len(leases), minCount, acquisitionCount)
+			leaseCount := require.Value(countLeases(c, apitest.NewContext(t), apitest.NewSigner("eng-0001")))
+			if leaseCount < minCount || leaseCount == acquisitionCount {
+				t.Fatalf("the list has %d leases, expected at least the %d certified ones, and an answer before all %d are acquired", leaseCount, minCount, acquisitionCount)
 			}
 		}
 	})

@@ -61,3 +61,12 @@ func (m *Machine) FindOperations(blockTime certificate.Timestamp) (operations Op
 	operations.time = blockTime
 	return operations, true
 }
+
+// CountOperationChanges returns the number of blocks that have written to the leases or the freezes within duration
+// before the last block. It is safe for concurrent use.
+func (m *Machine) CountOperationChanges(duration time.Duration) int {
+	h := &m.operationHistory
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.versions) - sort.Search(len(h.versions), func(index int) bool { return h.endTime.Sub(h.versions[index].time) < duration })
+}

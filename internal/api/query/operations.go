@@ -3,11 +3,21 @@ package query
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/prover"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+const (
+	// alignmentInterval exceeds the spread of one read's arrivals at the members of a quorum.
+	alignmentInterval = 500 * time.Millisecond
+	// alignmentTimeout ends the wait if the changes, and with them the blocks, have stopped.
+	alignmentTimeout = 2 * alignmentInterval
+	// minAlignedChangeCount is the number of changes within a second from which a quorum seldom has equal lists at its tips.
+	minAlignedChangeCount = 4
 )
 
 // ListOperations is open to every principal, since a lease or a freeze binds them all, and a dry run already names a lease's holder.
@@ -17,7 +27,13 @@ func (s *Service) ListOperations(ctx context.Context, message *bulwarkv1.ListOpe
 		kind = certificate.EffectFreeze
 	}
 	blockTime := certificate.Timestamp(message.GetBlockTimeUs())
-	if err := s.waitForBlockTime(ctx, blockTime); err != nil {
+	var err error
+	if blockTime != 0 {
+		err = s.waitForBlockTime(ctx, blockTime)
+	} else if s.Machine.CountOperationChanges(time.Second) >= minAlignedChangeCount {
+		blockTime, err = s.waitForAlignedTime(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	iterate := func(directory *state.Directory, startName string) iter.Seq[state.ActiveOperation] {
@@ -43,17 +59,39 @@ func (s *Service) waitForBlockTime(ctx context.Context, blockTime certificate.Ti
 	if _, err := s.startRead(ctx, s.CheckCurrent); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, prover.MaxCommitAge)
+	if !s.waitForCommitAt(ctx, blockTime, prover.MaxCommitAge) {
+		return s.Refusef(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no block of block_time_us %d yet; try another member", s.Self, blockTime)
+	}
+	return nil
+}
+
+// waitForAlignedTime selects the version for a reader that names no block, as earlier releases do. That is the next multiple of
+// alignmentInterval, which most members select alike, and which follows every block that was certified before the call. After a timeout it returns 0.
+func (s *Service) waitForAlignedTime(ctx context.Context) (certificate.Timestamp, error) {
+	caller, err := s.startCurrentRead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	alignedTime := certificate.TimestampOf(caller.directory.Time().Time().Truncate(alignmentInterval).Add(alignmentInterval))
+	if !s.waitForCommitAt(ctx, alignedTime, alignmentTimeout) {
+		return 0, nil
+	}
+	return alignedTime, nil
+}
+
+// waitForCommitAt reports whether the member commits a block of blockTime or later within timeout.
+func (s *Service) waitForCommitAt(ctx context.Context, blockTime certificate.Timestamp, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		nextCommit := s.Commits.WatchNextCommit()
 		if s.Machine.Directory().Time() >= blockTime {
-			return nil
+			return true
 		}
 		select {
 		case <-nextCommit:
 		case <-ctx.Done():
-			return s.Refusef(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no block of block_time_us %d yet; try another member", s.Self, blockTime)
+			return false
 		}
 	}
 }
