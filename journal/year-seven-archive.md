@@ -19,6 +19,8 @@ An idle member listed 63,000 objects every 20 s, and verified every hash and QC 
 the archive [counts as no copy](segment-holders.md), and a read finds the loss at once. Losses in bulk are the likely ones. An emptied bucket and a rule by age hit the oldest object, which every check reads,
 and any finding makes that check list everything.
 S3 has no digest of a prefix, so a check that lists fewer than all objects misses the loss of another one. Listing all of them costs each member 63 requests in 20 s and, by the profile below, 0.13 cores.
+A faster parser would save only the cores. At an estimated 400 bytes an object, 31 members would make 98 listing requests a second, and download 100 TB of listings a month. Members that start at random pages of a shared archive
+find a loss after about 40 s on average, and 99% of them within 3 minutes, by calculation. Assigning the pages by the clock would bound that at a minute, but only for a member that knows who else uses its bucket.
 
 **Measured.** The digest cut the scrub from 17 to 1.0 s of a core for each GB. A proof went from about 12 requests a frame to one. With one page, a check of 63,000 objects takes 0.002 cores by a profile. The search for
 assigned segments took 0.003, and now follows only a membership change. [The whole member](../docs/storage.md#measured-costs) still misses the target of 0.02 cores. Its largest cost in that profile was the scrub of its own disk.

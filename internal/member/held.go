@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
 
@@ -52,6 +53,16 @@ func (m *member) fetchHeldSegments(ctx context.Context) error {
 	config := m.newSyncConfig(statesync.ComputeBackfillRate(0))
 	if m.archiver != nil {
 		config.ReadArchivedSnapshot = m.archiver.ReadLastSnapshot
+		config.ListArchivedSegments, config.ReadArchivedSummary, config.BuildSummary = m.archiver.ListSegments, m.archiver.ReadSummary, searchindex.BuildSummary
 	}
 	return statesync.NewClient(config).FetchHeld(ctx)
+}
+
+// uploadSummaries gives the archive the summaries by which members can restore each of its objects under a hold.
+func (m *member) uploadSummaries() error {
+	if !m.ledger.HasState() {
+		return nil
+	}
+	certified := m.ledger.Machine.Directory().ListSearchRoots()
+	return m.archiver.UploadSummaries(m.ctx, func(height uint64) ([]byte, error) { return m.indexer.GetDirectory().ReadSummary(certified, height) })
 }

@@ -102,7 +102,7 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	m.group.Go(func() error { m.monitorArchive(); return nil })
 	m.runStorageTask("archive", factory, func() error {
 		return errors.Join(archiver.Synchronize(m.ctx), archiver.UploadSnapshots(m.ctx), archiver.UploadExpiryCertificate(m.ctx),
-			m.deleteArchivedObjects(), archiver.Scrub(m.ctx, time.Now()))
+			m.uploadSummaries(), m.deleteArchivedObjects(), archiver.Scrub(m.ctx, time.Now()))
 	})
 	return nil
 }

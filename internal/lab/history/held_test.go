@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -99,6 +100,32 @@ func TestHeldObjectsOfTheArchiveReturnToTheMembers(t *testing.T) {
 	require.WaitUntil(t, counciltest.Timeout, "no member has the first segment", func() bool { return len(listStoringMembers(directory, oldest)) == 0 })
 	placeHold(t, directory)
 	waitForWholeLogs(t, directory, oldest)
+}
+
+// The archive lacks its third object.
+func TestHeldObjectOfTheArchiveBeforeAHoleReturnsToTheMembers(t *testing.T) {
+	t.Parallel()
+	directory := generateCouncil(t, 4, Options{RequestCount: 40_000, Rate: 20, RetentionDays: 90, HasSearchIndex: true, layout: smallLayout})
+	require.NoError(t, installTemplates(directory, nil, smallLayout))
+	segmentsPath := logstore.GetSegmentsPath(getLogPath(directory, 0))
+	segments, config := require.Value(logstore.ListSegmentFiles(segmentsPath)), archive.Config{URL: newArchiveURL(t)}
+	require.NoError(t, os.Remove(filepath.Join(segmentsPath, segments[2].FileName())))
+	archiveLog(t, directory, 0, config)
+	config.IsReadOnly = true // the objects outlast the members' delay
+	for id := range certificate.MemberID(4) {
+		writeArchiveConfig(t, directory, id, config)
+	}
+	runMembers(t, directory, 0)
+	waitForHolders := func(expectedCount int) {
+		for _, segmentRange := range segments[:2] {
+			require.WaitUntil(t, counciltest.Timeout, fmt.Sprint(expectedCount, " members have each segment before the hole"), func() bool {
+				return len(listStoringMembers(directory, logstore.SealedSegment{SegmentRange: segmentRange})) == expectedCount
+			})
+		}
+	}
+	waitForHolders(0)
+	placeHold(t, directory)
+	waitForHolders(4)
 }
 
 // The members' periodic search never runs, so only the verification can fetch the segments.

@@ -1,6 +1,7 @@
 // Package archive keeps sealed log segments in S3-compatible object storage.
 //
-// An object is a copy of a segment file, at PREFIX/COUNCIL-ID/FILE-NAME, or of a kept snapshot, under snapshots/ there.
+// An object is a copy of a segment file, at PREFIX/COUNCIL-ID/FILE-NAME, or of a kept snapshot, under snapshots/ there,
+// or of the summary of a segment's search index, under summaries/.
 // There is no manifest: the names give the ranges. Readers do not trust an archive,
 // and verify its frames as they would a peer's.
 package archive

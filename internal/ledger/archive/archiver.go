@@ -48,6 +48,8 @@ type Archiver struct {
 	isEvictionBlocked atomic.Bool
 	// archivedSnapshots holds the digest indexes of the kept snapshots seen in the archive.
 	archivedSnapshots map[uint64]bool
+	// archivedSummaries holds the first heights of the segments whose summaries have been seen in the archive.
+	archivedSummaries map[uint64]bool
 	deletion          deletionSchedule
 	// probeOrdinal counts the turns of CheckReachability.
 	probeOrdinal atomic.Uint64
@@ -80,7 +82,7 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 	return &Archiver{
 		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
 		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),
-		archivedSnapshots: make(map[uint64]bool), pageLength: maxListedCount,
+		archivedSnapshots: make(map[uint64]bool), archivedSummaries: make(map[uint64]bool), pageLength: maxListedCount,
 		deletion: deletionSchedule{refusalCounts: make(map[string]int)},
 	}
 }
@@ -213,6 +215,7 @@ func (a *Archiver) forgetListing() {
 	a.listing.isComplete.Store(false)
 	clear(a.archived)
 	clear(a.archivedSnapshots)
+	clear(a.archivedSummaries)
 	a.certified = certifiedSnapshot{}
 	a.archivedCount.Store(0)
 }

@@ -77,6 +77,9 @@ func (a *Archiver) DeleteExpired(ctx context.Context, now time.Time, delay time.
 	if err == nil {
 		schedule.refusedTime, err = a.deleteObjects(ctx, objects)
 	}
+	if err == nil || IsRefusal(err) {
+		err = errors.Join(err, a.deleteUnusedSummaries(ctx, bound.start.BlockCount))
+	}
 	if err != nil {
 		schedule.refusedTime = 0 // the next call repeats the failed objects
 		return fmt.Errorf("delete the archive's objects before index %d: %w", schedule.due.start.LogSize, err)
@@ -86,6 +89,15 @@ func (a *Archiver) DeleteExpired(ctx context.Context, now time.Time, delay time.
 		clear(schedule.refusalCounts)
 	}
 	return nil
+}
+
+// deleteUnusedSummaries keeps the summary of each object that remains, which a legal hold may yet cover.
+func (a *Archiver) deleteUnusedSummaries(ctx context.Context, endHeight uint64) error {
+	summaries, err := a.listUnusedSummaries(ctx, endHeight)
+	if err == nil {
+		_, err = a.deleteObjects(ctx, summaries) // the next deletion removes those that a hold covers now
+	}
+	return err
 }
 
 // deleteObjects returns the earliest time that Store.CanDelete has refused, or 0. It stops if the server fails, or has
@@ -197,6 +209,7 @@ func (a *Archiver) forgetDeletedSegments() {
 	}
 	a.deletion.forgotten = start
 	maps.DeleteFunc(a.archived, func(height uint64, _ bool) bool { return height < start.BlockCount })
+	maps.DeleteFunc(a.archivedSummaries, func(height uint64, _ bool) bool { return height < start.BlockCount })
 	maps.DeleteFunc(a.damaged, func(height uint64, _ bool) bool { return height < start.BlockCount })
 	maps.DeleteFunc(a.failureCounts, func(height uint64, _ int) bool { return height < start.BlockCount })
 	a.archivedCount.Store(int64(len(a.archived)))

@@ -2,6 +2,7 @@ package searchindex
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/ledger/segment"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
@@ -42,4 +44,65 @@ func VerifySummary(certified []state.SearchRoot, encoded []byte) (*certificate.H
 		return nil, fmt.Errorf("the state certifies no such summary up to height %d: %w", parsed.last.Height, segment.ErrUnavailable)
 	}
 	return &parsed.last, nil
+}
+
+// BuildSummary computes the summary of a segment from an untrusted source, which must also have the earlier entries that the segment cites.
+// The result needs VerifySummary.
+func BuildSummary(ctx context.Context, segmentRange segment.SegmentRange, source logstore.Source) ([]byte, error) {
+	finder := &entryFinder{source: source, endHeight: segmentRange.End.BlockCount}
+	file, err := Build(ctx, segmentRange, source, func(index uint64) ([]byte, error) { return finder.readEntry(ctx, index) }, Unthrottled)
+	if err != nil {
+		return nil, err
+	}
+	return file[len(filePrefix):][:summarySize], nil
+}
+
+// entryFinder reads entries by their index from a source of frames.
+type entryFinder struct {
+	source    FrameSource
+	endHeight uint64
+	// frame is the last that was read, or nil.
+	frame *segment.Frame
+}
+
+// readEntry makes a binary search among the blocks before f.endHeight. It assumes that a block which the source lacks precedes index.
+func (f *entryFinder) readEntry(ctx context.Context, index uint64) ([]byte, error) {
+	low, high := uint64(0), f.endHeight
+	for frame := f.frame; ; {
+		switch {
+		case frame == nil:
+		case index < frame.FirstIndex():
+			high = min(high, frame.FirstHeight())
+		case index-frame.FirstIndex() >= uint64(len(frame.Entries)):
+			low = max(low, frame.Last.Height+1)
+		default:
+			f.frame = frame
+			return frame.Entries[index-frame.FirstIndex()], nil
+		}
+		if low >= high {
+			return nil, fmt.Errorf("the source lacks entry %d: %w", index, segment.ErrUnavailable)
+		}
+		middle := low + (high-low)/2
+		var err error
+		if frame, err = f.readFrame(ctx, middle); logstore.IsMissing(err) {
+			low = middle + 1
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readFrame returns the frame that holds height.
+func (f *entryFinder) readFrame(ctx context.Context, height uint64) (*segment.Frame, error) {
+	for data, err := range f.source.ReadFrames(ctx, height, height) {
+		if err != nil {
+			return nil, err
+		}
+		frame, err := segment.ParseFrame(data)
+		if err == nil && (height < frame.FirstHeight() || height > frame.Last.Height) {
+			return nil, fmt.Errorf("%w: the frame for height %d starts at height %d", segment.ErrDamaged, height, frame.FirstHeight())
+		}
+		return frame, err
+	}
+	return nil, fmt.Errorf("the source lacks height %d: %w", height, segment.ErrUnavailable)
 }

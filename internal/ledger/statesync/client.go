@@ -35,6 +35,11 @@ type Config struct {
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
 	// ReadArchivedSnapshot, if set, returns unverified the archive's last snapshot whose digest index is in [firstIndex, endIndex), or segment.ErrUnavailable.
 	ReadArchivedSnapshot func(ctx context.Context, firstIndex, endIndex uint64) (digestIndex uint64, data []byte, err error)
+	// ListArchivedSegments, if set, returns in order the archive's segments within the heights [firstHeight, lastHeight].
+	// It needs ReadArchivedSummary, which returns a summary unverified, BuildSummary, which is searchindex.BuildSummary, and VerifySummary.
+	ListArchivedSegments func(ctx context.Context, firstHeight, lastHeight uint64) ([]segment.SegmentRange, error)
+	ReadArchivedSummary  func(ctx context.Context, segmentRange segment.SegmentRange) ([]byte, error)
+	BuildSummary         func(ctx context.Context, segmentRange segment.SegmentRange, source logstore.Source) ([]byte, error)
 	// OpenRemovedMemberStream, if set, connects to the Server of a retiring member.
 	OpenRemovedMemberStream func(ctx context.Context, to certificate.Member) (net.Conn, error)
 	// HasOffered, if set, reports whether OpenRemovedMemberStream reaches the machine with a transport key without its address.

@@ -37,7 +37,13 @@ func (c *Client) FetchHeld(ctx context.Context) error {
 		if c.config.Throttle != nil {
 			archive = throttledSource{archive, c.config.Throttle}
 		}
-		restore := func(gap logstore.Gap) error { return c.ledger.RestoreSegment(ctx, gap, archive) }
+		restore := func(gap logstore.Gap) error {
+			err := c.ledger.RestoreSegment(ctx, gap, archive)
+			if (logstore.IsMissing(err) || errors.Is(err, logstore.ErrOutOfRange)) && gap.IsMissing() {
+				return c.restoreCertifiedObject(ctx, archive, gap, c.ledger.GetDeletionLimit())
+			}
+			return err
+		}
 		if _, err := c.restoreHeldGaps(ctx, restore, nil); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"net"
 	"path"
 	"slices"
@@ -282,16 +283,98 @@ func TestStartPassesAnEvictedSegmentThatIsLostUnderAHold(t *testing.T) {
 		segment.FormatHeightRanges([]segment.HeightRange{{End: lost.Start.BlockCount}, {Start: lost.End.BlockCount, End: start.BlockCount}}))
 }
 
-// The archive has no search summaries, and no hash links an object to the log across a lost one.
+// fetchFromArchiveWithHoles fetches the held segments from a copy of the keeper's log, as the archive, without those that isLost
+// selects, also by their distance from the start. It returns the archived ones that a search root covers. readSummary replaces the archive's summaries.
+func (f *heldFixture) fetchFromArchiveWithHoles(t *testing.T, isLost func(distance int, candidate segment.SegmentRange) bool, readSummary func(honest []byte) ([]byte, error)) (kept []segment.SegmentRange) {
+	start, sealed := f.Source.Store.GetStart(), f.keeper.Store.ListSealed()
+	roots := f.Source.Machine.Directory().ListSearchRoots()
+	lastIndex := slices.IndexFunc(sealed, func(candidate logstore.SealedSegment) bool { return candidate.End == start })
+	require.NoError(t, f.keeper.Close())
+	var archived []segment.SegmentRange
+	for index, candidate := range sealed[:lastIndex+1] {
+		if isLost(lastIndex-index, candidate.SegmentRange) {
+			require.NoError(t, f.keeperDisk.Remove(ledgertest.GetSegmentPath(t, f.keeperDisk, len(sealed)-1-index)))
+			continue
+		}
+		archived = append(archived, candidate.SegmentRange)
+		if candidate.End.BlockCount <= searchindex.GetEndHeight(roots) {
+			kept = append(kept, candidate.SegmentRange)
+		}
+	}
+	f.Source.Store.SetArchive(f.OpenLedger(f.keeperDisk, ledgertest.NoSnapshotLag).Store, f.Source.VerifyLinkedQC)
+	client := newNetwork(t, f.Source).newClient(f.Source)
+	client.config.BuildSummary = searchindex.BuildSummary
+	client.config.ListArchivedSegments = func(_ context.Context, firstHeight, lastHeight uint64) ([]segment.SegmentRange, error) {
+		return slices.DeleteFunc(slices.Clone(archived), func(candidate segment.SegmentRange) bool {
+			return candidate.Start.BlockCount < firstHeight || candidate.End.BlockCount > lastHeight+1
+		}), nil
+	}
+	client.config.ReadArchivedSummary = func(_ context.Context, segmentRange segment.SegmentRange) ([]byte, error) {
+		return readSummary(require.Value(getSearchIndexes(f.keeperDisk).ReadSummary(roots, segmentRange.Start.BlockCount)))
+	}
+	require.NoError(t, errors.Join(client.FetchHeld(newTestContext(t)), client.DeleteExpired(newTestContext(t))))
+	require.Equal(t, "the start", f.Source.Store.GetStart(), start)
+	require.Equal(t, "the number of gaps", len(f.Source.Store.Gaps()), 0)
+	return kept
+}
+
+// No hash links an object to the log across a lost one.
 func TestMemberFetchesHeldObjectsOfTheArchiveBeforeAHole(t *testing.T) {
 	t.Parallel()
-	f := newHeldFixture(t, ledgertest.NewHistory(t, 4).Grow(200).CertifySearchIndex(), placeHold)
-	start, sealed := f.Source.Store.GetStart(), f.keeper.Store.ListSealed()
-	holeIndex := slices.IndexFunc(sealed, func(candidate logstore.SealedSegment) bool { return candidate.End == start })
-	require.NoError(t, f.keeper.Close())
-	require.NoError(t, f.keeperDisk.Remove(ledgertest.GetSegmentPath(t, f.keeperDisk, len(sealed)-1-holeIndex)))
-	f.Source.Store.SetArchive(f.OpenLedger(f.keeperDisk, ledgertest.NoSnapshotLag).Store, f.Source.VerifyLinkedQC)
-	require.NoError(t, newNetwork(t, f.Source).newClient(f.Source).FetchHeld(newTestContext(t)))
-	_, err := f.Source.Store.ReadEntries(0, 1)
-	require.ExpectFailure(t, "the retention has ended", err)
+	for name, readSummary := range map[string]func(honest []byte) ([]byte, error){
+		"with summaries":         func(honest []byte) ([]byte, error) { return honest, nil },
+		"without summaries":      func([]byte) ([]byte, error) { return nil, segment.ErrUnavailable },
+		"with changed summaries": func(honest []byte) ([]byte, error) { honest[len(honest)-1]++; return honest, nil },
+	} {
+		for _, holeInterval := range []int{3, math.MaxInt} {
+			isLost := func(distance int, _ segment.SegmentRange) bool { return distance%holeInterval == 0 }
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				f := newHeldFixture(t, ledgertest.NewHistory(t, 4).Grow(200).CertifySearchIndex(), placeHold)
+				kept := f.fetchFromArchiveWithHoles(t, isLost, readSummary)
+				require.Equal(t, "whether the archive has several certified segments", len(kept) > 1, true)
+				for _, segmentRange := range kept {
+					first, end := segmentRange.Start.LogSize, segmentRange.End.LogSize
+					entries, err := f.Source.Store.ReadEntries(first, end)
+					require.NoError(t, err)
+					require.Equal(t, "whether the entries are the council's", slices.EqualFunc(entries, f.Chain.Entries[first:end], bytes.Equal), true)
+				}
+			})
+		}
+	}
+}
+
+// fetchCitingObject reads a cancellation from the archive's last object before a hole. It cites a proposal of an earlier segment.
+func fetchCitingObject(t *testing.T, hasSummaries, hasEarlierObjects bool) error {
+	h := ledgertest.NewHistory(t, 4).Grow(50)
+	proposal := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetRetention, Value: 2557}}, ""))[0]
+	h.CommitBlock(proposal)
+	h.Grow(100).CommitBlock(&certificate.Request{Kind: certificate.RequestCancel, Target: proposal.AsTarget()})
+	index := h.Chain.Tip.LogSize - 1
+	for !require.Value(certificate.ParseEntry(h.Chain.Entries[index])).Kind.HasRequest() {
+		index--
+	}
+	f := newHeldFixture(t, h.Grow(100).CertifySearchIndex(), placeHold)
+	f.fetchFromArchiveWithHoles(t, func(_ int, candidate segment.SegmentRange) bool {
+		return candidate.Start.LogSize > index || candidate.End.LogSize <= index && !hasEarlierObjects
+	}, func(honest []byte) ([]byte, error) {
+		if !hasSummaries {
+			return nil, segment.ErrUnavailable
+		}
+		return honest, nil
+	})
+	_, err := f.Source.Store.ReadEntries(index, index+1)
+	return err
+}
+
+func TestMemberFetchesAHeldObjectThatCitesAnEarlierSegment(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, fetchCitingObject(t, true, false))
+	require.NoError(t, fetchCitingObject(t, false, true))
+}
+
+// An earlier release has uploaded no summary, and computing one needs the deleted entry.
+func TestMemberFetchesAHeldObjectThatCitesADeletedEntryWithoutItsSummary(t *testing.T) {
+	t.Parallel()
+	require.ExpectFailure(t, "the retention has ended", fetchCitingObject(t, false, false))
 }

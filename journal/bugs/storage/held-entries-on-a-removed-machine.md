@@ -17,7 +17,7 @@ the verification of a membership. A parent hash or a [search root](lost-segment-
 
 The verification does not wait for a retiring machine that is down, since a dead one would block every later change. The first fix therefore never asked it. The search for held segments now asks every machine of every
 earlier membership, which costs one dial each in 10 minutes while a member lacks such segments: `TestMemberFetchesHeldEntriesFromAMachineThatWasDownDuringTheVerification`.
-An object of the archive before a hole is not fetched: its search root needs a summary that the archive does not store, and building one needs the earlier entries that it cites. `TestMemberFetchesHeldObjectsOfTheArchiveBeforeAHole` is an expected failure.
+An object of the archive before a hole needs [its summary](held-object-before-a-hole.md).
 [Audits](../audit/audits-skip-held-segments.md) read the segments that stay before the start.
 
 With four member processes and 4.6 million entries, three members fetched a deleted segment back from the fourth, one of them across a `kill -9`, and then served a proof and a full replay from the genesis without it.
