@@ -76,6 +76,15 @@ type Statement struct {
 	LockView uint64
 }
 
+// CutViewBits is the width of each of the epoch and the view in the View of a cut's statement.
+const CutViewBits = 32
+
+// ParseCut returns the epoch and the view of the leader's cut for which s was signed, which is a prepare vote of epoch 0.
+// isCut is false for any other statement.
+func (s *Statement) ParseCut() (epoch, view uint64, isCut bool) {
+	return s.View >> CutViewBits, s.View & (1<<CutViewBits - 1), s.Kind == KindPrepare && s.Epoch == 0
+}
+
 // Rank orders votes and QCs.
 type Rank struct{ Epoch, View, Height uint64 }
 

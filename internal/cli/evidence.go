@@ -18,7 +18,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func newEvidenceCommand() *cobra.Command {
@@ -66,8 +65,8 @@ func formatStatement(statement certificate.Statement) string {
 	if statement.Kind == certificate.KindCheckpoint {
 		return fmt.Sprintf("checkpoint of log size %d with root %s", statement.Height, statement.Hash)
 	}
-	if view, isCut := wire.ParseCutView(&statement); isCut {
-		return fmt.Sprintf("cut %s in epoch %d, view %d, at height %d", statement.Hash, view.Epoch, view.View, statement.Height)
+	if epoch, view, isCut := statement.ParseCut(); isCut {
+		return fmt.Sprintf("cut %s in epoch %d, view %d, at height %d", statement.Hash, epoch, view, statement.Height)
 	}
 	text := fmt.Sprintf("%s in epoch %d, view %d, for block %s at height %d", statement.Kind, statement.Epoch, statement.View, statement.Hash, statement.Height)
 	if statement.Kind == certificate.KindViewChange {

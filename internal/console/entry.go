@@ -140,6 +140,9 @@ func newEntryView(result *client.Result) entryView {
 		view.Resource = fmt.Sprintf("member %d", first.Signer)
 		kinds := strings.Join(slices.Compact([]string{first.Kind.String(), evidence.Second.Kind.String()}), " and ")
 		view.Parameters = fmt.Sprintf("conflicting %s statements in epoch %d, view %d, height %d", kinds, first.Epoch, first.View, first.Height)
+		if epoch, cutView, isCut := first.ParseCut(); isCut {
+			view.Parameters = fmt.Sprintf("conflicting cuts in epoch %d, view %d, height %d", epoch, cutView, first.Height)
+		}
 	}
 	return view
 }

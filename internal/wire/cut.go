@@ -60,23 +60,14 @@ type Cut struct {
 // Hash covers every field but Signature.
 func (m *Cut) Hash() certificate.Hash { return hashFields(typeCut, EstimateSize(m), m.writeSigned) }
 
-// cutViewBits is the width of each of the epoch and the view in the view of a cut's statement.
-const cutViewBits = 32
-
 // GetStatement returns what the leader signs for m, whose Hash is hash. It is a prepare vote of epoch 0, which no council has. So it
 // counts in no QC and conflicts with no vote, and yet two for one height are evidence that every release verifies.
 func (m *Cut) GetStatement(hash certificate.Hash) certificate.Statement {
-	return certificate.Statement{Kind: certificate.KindPrepare, View: m.Epoch<<cutViewBits | m.View, Height: m.Height, Hash: hash}
+	return certificate.Statement{Kind: certificate.KindPrepare, View: m.Epoch<<certificate.CutViewBits | m.View, Height: m.Height, Hash: hash}
 }
 
 // HasDistinctStatement reports whether the cuts of no other view have the statements of m's view.
-func (m *Cut) HasDistinctStatement() bool { return max(m.Epoch, m.View)>>cutViewBits == 0 }
-
-// ParseCutView returns the view of the cut for which statement was signed, or false for any other statement.
-func ParseCutView(statement *certificate.Statement) (ViewID, bool) {
-	view := ViewID{Epoch: statement.View >> cutViewBits, View: statement.View & (1<<cutViewBits - 1)}
-	return view, statement.Kind == certificate.KindPrepare && statement.Epoch == 0
-}
+func (m *Cut) HasDistinctStatement() bool { return max(m.Epoch, m.View)>>certificate.CutViewBits == 0 }
 
 func (*Cut) messageType() messageType { return typeCut }
 
