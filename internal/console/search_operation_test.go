@@ -47,6 +47,17 @@ func TestSearchOmitsAFleetWhoseLeaseIsOnOtherResources(t *testing.T) {
 // Only administrators and auditors can read the policy, which alone says where the lease was.
 func TestEngineersSearchOmitsAFleetWhoseLeaseIsOnOtherResources(t *testing.T) {
 	runWithPartlyLeasedFleet(t, func(t *testing.T, _ *apitest.Council, c *client.Client) {
+		console := newConsole(c, apitest.NewSigner("eng-0000"), nil, 1)
+		for term, expectedCount := range map[string]int{"pump/1/valve": 0, "breaker/1/coil": 1, "pump/1": 1} {
+			require.Equal(t, "the row count for "+term, len(searchText(t, console, term).Entries), expectedCount)
+		}
+	})
+}
+
+// No member keeps an earlier policy.
+func TestSearchOmitsAFleetWhoseLeaseAnEarlierPolicyHadOnOtherResources(t *testing.T) {
+	runWithPartlyLeasedFleet(t, func(t *testing.T, council *apitest.Council, c *client.Client) {
+		council.Govern(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: "permit (principal, action, resource);"})
 		var err error
 		if found := searchText(t, newConsole(c, apitest.NewSigner("eng-0000"), nil, 1), "pump/1/valve"); len(found.Entries) > 0 {
 			err = errors.New("the search lists the fleet: " + found.Warning)

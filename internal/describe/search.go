@@ -40,8 +40,8 @@ func (t *Text) MatchesAll(terms []string, extraText string) bool {
 	})
 }
 
-// ListCoveringResources returns the resources of the fleet request on which a lease or a freeze would cover one of terms.
-func ListCoveringResources(request *certificate.Request, terms []string) (resources []string) {
+// listCoveringResources returns the resources of the fleet request on which a lease or a freeze would cover one of terms.
+func listCoveringResources(request *certificate.Request, terms []string) (resources []string) {
 	for resource := range request.AllResources() {
 		prefix := foldCase(codec.EscapeText(resource)) + "/"
 		if slices.ContainsFunc(terms, func(term string) bool { return strings.HasPrefix(term, prefix) }) {
@@ -51,8 +51,38 @@ func ListCoveringResources(request *certificate.Request, terms []string) (resour
 	return resources
 }
 
-// LimitOperation states that the fleet's lease or freeze covers the descendants of no other resources than these.
-func (t *Text) LimitOperation(resources []string) {
+// OperationPolicy is the part of a policy.Set that says on which resources a permit has a lease or freeze operation.
+type OperationPolicy interface {
+	Digest() certificate.Hash
+	PredictOperation(policyIDs []string, resource string) (hasOperation, isKnown bool)
+}
+
+// LimitOperation makes t, which shows entry, match terms only below the resources that may have had its operation. A fleet's entry does
+// not say which those are, but the scopes of its permits usually do. loadPolicy returns the policy in force, or nil. It reports whether all of those had it.
+func (t *Text) LimitOperation(entry *certificate.Entry, terms []string, loadPolicy func() OperationPolicy) (isCertain bool) {
+	// With one permit, every resource has its operation.
+	if entry.Request == nil || !entry.Request.IsFleet() || len(entry.Decision.PolicyIDs) < 2 || NewOperation(entry) == nil {
+		return true
+	}
+	resources := listCoveringResources(entry.Request, terms)
+	if len(resources) == 0 {
+		return true
+	}
+	policy := loadPolicy()
+	if policy == nil || policy.Digest() != entry.Decision.PolicyDigest {
+		return false
+	}
+	isCertain = true
+	t.setOperatedResources(slices.DeleteFunc(resources, func(resource string) bool {
+		hasOperation, isKnown := policy.PredictOperation(entry.Decision.PolicyIDs, resource)
+		isCertain = isCertain && isKnown
+		return isKnown && !hasOperation
+	}))
+	return isCertain
+}
+
+// setOperatedResources states that the fleet's lease or freeze covers the descendants of no other resources than these.
+func (t *Text) setOperatedResources(resources []string) {
 	t.hasOperation = t.hasOperation && len(resources) > 0
 	names := make([]string, len(resources))
 	for i, resource := range resources {

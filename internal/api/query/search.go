@@ -66,6 +66,7 @@ func (s *Service) matchesSearch(ctx context.Context, caller reader, index uint64
 		return true
 	}
 	text := describe.NewText(index, entry, cited)
+	text.LimitOperation(entry, terms, func() describe.OperationPolicy { return caller.directory.Policy() })
 	switch {
 	case !includesCandidates:
 	case entry.Decision.Outcome == certificate.OutcomePending, entry.IsApproval() && entry.Request.IsFleet(), describe.NewOperation(entry) != nil,

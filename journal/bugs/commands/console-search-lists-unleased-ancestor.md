@@ -6,9 +6,11 @@
 
 **Cause.** A fleet's entry does not say on which resources its permits had an operation.
 
-**Fix.** The console reads the policy, and asks the permits' scopes if the entry has that policy's digest.
+**Fix.** The permits' scopes say so, if the entry has the digest of the policy in force. At first only the console asked them, and only administrators and auditors may read the policy.
+Each member now applies the same test before it lists a candidate. An engineer's console then omitted the fleet on real members.
 
-**Open.** Only administrators and auditors may read the policy, and only an auditor's replay has an earlier one or the state that a condition read. In those cases the search lists the fleet, and says that it may not match.
-Omitting it could hide a lease. Recording the resources would change an entry that released programs parse, and would help no earlier entry.
+**Open.** Only an auditor's replay has an earlier policy, or the state that a condition read. In those cases the search lists the fleet, and says that it may not match.
+Omitting it could hide a lease. A member would need a replay from a snapshot for each such row, which any reader could then demand. Recording the resources would change an entry that released programs parse, and would help no earlier entry.
 
-**Tests.** `TestSearchOmitsAFleetWhoseLeaseIsOnOtherResources`, and the expected failure `TestEngineersSearchOmitsAFleetWhoseLeaseIsOnOtherResources`.
+**Tests.** `TestSearchOmitsAFleetWhoseLeaseIsOnOtherResources`, `TestEngineersSearchOmitsAFleetWhoseLeaseIsOnOtherResources`,
+and the expected failure `TestSearchOmitsAFleetWhoseLeaseAnEarlierPolicyHadOnOtherResources`.
