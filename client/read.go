@@ -83,9 +83,13 @@ func (c *Client) Prove(ctx context.Context, signer Signer, index uint64) (*Resul
 }
 
 func (c *Client) fetchProof(ctx context.Context, signer Signer, request *bulwarkv1.ProveRequest) (*Result, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deletions := deletionWatcher{quorumSize: c.Council().Membership().QuorumSize(), cancel: cancel}
 	return takeFirst(runRead(ctx, c, signer, queryPlan{}, func(ctx context.Context, e *endpoint) (*Result, claim, error) {
 		response, err := e.getService().Prove(ctx, request)
 		if err != nil {
+			deletions.recordFailure(e.member.ID, err)
 			return nil, claimNothing, err
 		}
 		result, err := c.verifyEncoded(ctx, e, response.GetCertificate())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,17 @@ func TestEvidenceIsListedWhileTheStartMovesBack(t *testing.T) {
 		require.Equal(t, "the start", store.GetStart().LogSize, 0)
 		if stated, err := f.client.ListStatedEvidence(ctx, auditor); err != nil || len(stated) != 1 || stated[0].Index != index {
 			t.Fatalf("ListStatedEvidence = %v, %v; expected the entry %d", stated, err, index)
+		}
+	})
+}
+
+func TestProofOfADeletedEntryFailsBeforeItsTimeout(t *testing.T) {
+	runWithDeletedStart(t, func(*testing.T, *fixture) {}, func(t *testing.T, f *fixture) {
+		ctx := apitest.NewContext(t)
+		_, err := f.client.Prove(ctx, apitest.NewSigner("auditor-0"), 1)
+		require.NoError(t, ctx.Err())
+		if !errors.Is(err, client.ErrUnknownOutcome) || !strings.Contains(err.Error(), "has deleted") {
+			t.Fatalf("Prove = %v, expected an unknown outcome that names the deletion", err)
 		}
 	})
 }

@@ -101,7 +101,7 @@ file is a certificate, which "audit verify" also reads.`,
 				if !errors.Is(readErr, audit.ErrPermission) {
 					return explainAuditError(readErr)
 				}
-				err = fmt.Errorf("%w\nuntil a member votes, only the role %s can read the entry", err, certificate.RoleAuditor)
+				err = fmt.Errorf("%w\nonly the role %s can read a held entry, or read from a member that does not vote", err, certificate.RoleAuditor)
 			}
 			if err != nil {
 				return s.explainError(err)

@@ -49,8 +49,7 @@ func (p *Prover) ConvertStoreError(err error) *bulwarkv1.Refusal {
 	case errors.Is(err, listener.ErrNoSlot):
 		return OverloadedRefusal
 	case errors.Is(err, logstore.ErrDeleted): // not NOT_FOUND, which a client takes for proof that the request was never decided
-		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d has deleted the entries before index %d after the council's retention; a mirror may have them",
-			p.Self, p.Store.GetStart().LogSize)
+		return bulwarkv1.NewDeletionRefusal(int(p.Self), p.Store.GetStart().LogSize)
 	case logstore.IsMissing(err):
 		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d lacks this part of the log; try another member", p.Self)
 	}

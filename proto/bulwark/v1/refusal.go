@@ -57,6 +57,19 @@ func (r *Refusal) AsError() error {
 	return connectError
 }
 
+// deletionPhrase tells a deletion from the other causes of REASON_NOT_READY, since released clients know no further reason.
+const deletionPhrase = "has deleted the entries before index"
+
+// NewDeletionRefusal is the answer of member for an entry before startIndex, where its log starts.
+func NewDeletionRefusal(member int, startIndex uint64) *Refusal {
+	return NewRefusal(Reason_REASON_NOT_READY, "member %d %s %d after the council's retention; a mirror may have them", member, deletionPhrase, startIndex)
+}
+
+// IsDeletion reports whether r, which may be nil, is from NewDeletionRefusal.
+func (r *Refusal) IsDeletion() bool {
+	return r.GetReason() == Reason_REASON_NOT_READY && strings.Contains(r.GetMessage(), deletionPhrase)
+}
+
 // FindRefusal is the inverse of AsError.
 func FindRefusal(err error) (*Refusal, bool) {
 	if connectError, ok := errors.AsType[*connect.Error](err); ok {
