@@ -31,7 +31,8 @@ func (c *Client) ListUnacknowledged(ctx context.Context, signer Signer) ([]*Resu
 type DisplacedUses struct {
 	Principal string `json:"principal"`
 	Count     uint64 `json:"count"`
-	// FirstIndex and LastIndex are the lowest and the highest index of those uses.
+	// FirstIndex and LastIndex are the lowest and the highest index of those uses. A FirstIndex of 0 means that Count omits
+	// any that were displaced before rules version 6.
 	FirstIndex uint64 `json:"first_index"`
 	LastIndex  uint64 `json:"last_index"`
 }

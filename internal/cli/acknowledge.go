@@ -70,8 +70,14 @@ func (s *session) printUnacknowledged() error {
 	}
 	return printResult(s.command, result, func(output io.Writer) {
 		for _, uses := range displaced {
-			fmt.Fprintf(output, "NOT LISTED: %d earlier uses by %s; run: bulwark audit report --unacknowledged --principal %s --from %d --to %d\n",
-				uses.Count, uses.Principal, uses.Principal, uses.FirstIndex, uses.LastIndex+1)
+			omitted := fmt.Sprintf("%d earlier uses by %s", uses.Count, uses.Principal)
+			if uses.Count == 0 {
+				omitted = "any uses by " + uses.Principal + " that were displaced before rules version 6"
+			} else if uses.FirstIndex == 0 {
+				omitted += ", and any that were displaced before rules version 6"
+			}
+			fmt.Fprintf(output, "NOT LISTED: %s; run: bulwark audit report --unacknowledged --principal %s --from %d --to %d\n",
+				omitted, uses.Principal, uses.FirstIndex, uses.LastIndex+1)
 		}
 		if len(reports) == 0 {
 			if len(displaced) == 0 {

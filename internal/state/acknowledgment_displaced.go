@@ -13,7 +13,8 @@ import (
 type DisplacedUses struct {
 	Principal string
 	Count     uint64
-	// FirstIndex and LastIndex are the lowest and the highest index of those uses.
+	// FirstIndex and LastIndex are the lowest and the highest index of those uses. A FirstIndex of 0 means that
+	// earlier rules may have displaced further ones, which Count omits.
 	FirstIndex, LastIndex uint64
 }
 
@@ -40,6 +41,27 @@ func (e *executor) recordDisplacedUse(use row[BreakGlassUse]) {
 	}
 	uses := DisplacedUses{Count: previous.value.Count + 1, FirstIndex: min(previous.value.FirstIndex, index), LastIndex: max(previous.value.LastIndex, index)}
 	e.displacedUses.put(principal, uses, max(previous.expiry, use.expiry))
+}
+
+// recordUncountedUses gives a row at the switch to Rules6 to each principal whose uses the earlier rules may have displaced.
+// Acknowledgments may have made room since, so that is each principal with half of its limit.
+func (e *executor) recordUncountedUses() {
+	for size, limits := range unacknowledgedLimits {
+		uses, limit := &e.unacknowledged[size], limits.principalCount
+		if uses.countRows() >= limits.sharedCount/2 {
+			limit = limits.guaranteedCount
+		}
+		counts := make(map[string]int)
+		for _, use := range uses.scan("") {
+			principal := use.value.GetPrincipal()
+			counts[principal]++
+			if counts[principal] >= limit/2 && e.time < use.expiry {
+				// A displaced use has an earlier ID than every listed one, but may have a later index.
+				previous, _ := e.displacedUses.get(principal, e.time)
+				e.displacedUses.put(principal, DisplacedUses{LastIndex: e.logSize - 1}, max(previous.expiry, use.expiry))
+			}
+		}
+	}
 }
 
 // ListDisplacedUses returns, in the order of their principals, the uses that ListUnacknowledged omits.

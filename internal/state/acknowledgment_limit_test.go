@@ -42,6 +42,21 @@ func TestEarlierRulesCountNoDisplacedUses(t *testing.T) {
 	require.Equal(t, "the number of principals", len(h.leader.Directory().ListDisplacedUses()), 0)
 }
 
+func TestListingSaysThatEarlierRulesMayHaveDisplacedUses(t *testing.T) {
+	t.Parallel()
+	h := newHarnessWithRules(t, certificate.Rules5, setPolicy(acknowledgmentPolicy))
+	oldest := h.displaceUses()
+	h.switchToLatestRules()
+	for _, expectedCount := range []uint64{0, 1} {
+		listed := h.leader.Directory().ListDisplacedUses()
+		require.Equal(t, "the number of principals", len(listed), 1)
+		require.Equal(t, "the displaced uses", listed[0], DisplacedUses{"dee", expectedCount, 0, max(listed[0].LastIndex, oldest.index+64)})
+		h.submit("dee", markBreakGlass(newAction("push", "rtu/1")), certificate.ReasonBreakGlass)
+	}
+	h.commit(certificate.AcknowledgmentPeriod)
+	require.Equal(t, "the number of principals after the period", len(h.leader.Directory().ListDisplacedUses()), 0)
+}
+
 func TestUseOfBreakGlassCanBeAcknowledgedBehindAnyNumberOfLaterOnes(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, setPolicy(acknowledgmentPolicy))
