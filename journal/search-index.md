@@ -16,6 +16,7 @@ The auditor takes the roots from a certified snapshot, and checks any single mem
 | A segment that is deleted, or refers to a deleted entry, gets a zero root. | Roots are certified in order, so it would block all later ones. |
 
 The buckets of an entry belong to rules version 5. `TestRootAndBucketsAreFixed` pins a root, since a change in `describe` would otherwise split a council of two releases.
+A later rules version can add a bucket only for entries that no earlier one writes, as for [refused results](bugs/audit/refused-result-has-no-subject.md).
 
 **A lost segment** stopped the certification of all later ones. A member now states a zero root for blocks that it has been unable to read for an hour. That takes a quorum too, so a few
 members with a gap cost no index. An outage of the archive does not count.

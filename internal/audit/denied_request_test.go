@@ -41,12 +41,10 @@ func TestRefusedResultIsDescribedByTheRequestThatItCites(t *testing.T) {
 	}
 }
 
-// The search index lists a refused result under the names that its signer has chosen.
-func TestIndexedSearchFindsARefusedResultWithAFalseResource(t *testing.T) {
-	t.Parallel()
-	h := ledgertest.NewHistoryWithPolicy(t, testMemberCount, mixedPolicy).Grow(100)
+// searchForRefusedResult fails unless a search with the index finds a result that names another resource than its request.
+func searchForRefusedResult(t *testing.T, h *ledgertest.History) error {
 	approved := newActionOn("floodgate.open", "rtu/1")
-	h.CommitBlock(approved)
+	h.Grow(100).CommitBlock(approved)
 	result := require.Value(certificate.NewResultRequest(approved, "", certificate.ResultReport{RedemptionIndex: 1, HasSucceeded: true}))
 	result.Resource = "valve/9"
 	h.CommitBlock(result)
@@ -54,11 +52,21 @@ func TestIndexedSearchFindsARefusedResultWithAFalseResource(t *testing.T) {
 	filter := logrecord.Filter{Resource: "rtu/1"}
 	require.Equal(t, "the record count of a scan", len(searchRecords(t, newHistoryReader(t, h, Config{}), filter)), 2)
 	log.indexer = h.NewIndexer()
-	var err error
 	if records := searchRecords(t, newHistoryReader(t, h, Config{}, log.newHandler()), filter); len(records) != 2 {
-		err = fmt.Errorf("the search with the index finds %d records, expected 2", len(records))
+		return fmt.Errorf("the search with the index finds %d records, expected 2", len(records))
 	}
-	require.ExpectFailure(t, "finds 1 records", err)
+	return nil
+}
+
+func TestIndexedSearchFindsARefusedResultWithAFalseResource(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, searchForRefusedResult(t, ledgertest.NewHistoryWithPolicy(t, testMemberCount, mixedPolicy)))
+}
+
+// The certified index lists such a result only under the names that its signer has chosen.
+func TestIndexedSearchFindsAResultThatRules5RefusedWithAFalseResource(t *testing.T) {
+	t.Parallel()
+	require.ExpectFailure(t, "finds 1 records", searchForRefusedResult(t, ledgertest.NewHistoryWithRules(t, testMemberCount, mixedPolicy, certificate.Rules5)))
 }
 
 func TestScanHoldsNoParsedFormOfADeniedProposal(t *testing.T) {

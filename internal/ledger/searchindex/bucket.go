@@ -138,6 +138,10 @@ func (c *classifier) appendBuckets(buckets []Bucket, index uint64, data []byte) 
 			buckets = append(buckets, hashName(kindPrincipal, principal))
 		}
 	}
+	// From rules version 6 a refused result has no policy digest. It may cite a request on any resource.
+	if request.Kind == certificate.RequestResult && entry.Decision.PolicyDigest == (certificate.Hash{}) {
+		buckets = append(buckets, commonBucket)
+	}
 	own := len(buckets)
 	buckets = appendOwnSubject(buckets, request)
 	if entry.Decision.Outcome == certificate.OutcomePending {

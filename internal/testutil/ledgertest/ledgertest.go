@@ -55,6 +55,11 @@ func NewHistory(t testing.TB, memberCount int) *History {
 
 // NewHistoryWithPolicy returns a history at genesis, with the administrators "admin" and "reviewer".
 func NewHistoryWithPolicy(t testing.TB, memberCount int, policy string) *History {
+	return NewHistoryWithRules(t, memberCount, policy, 0)
+}
+
+// NewHistoryWithRules is NewHistoryWithPolicy under the version rules, or the default if that is 0.
+func NewHistoryWithRules(t testing.TB, memberCount int, policy string, rules certificate.RulesVersion) *History {
 	h := &History{test: t, Signers: map[string]*keys.Signer{}, SourceDisk: memdisk.New(0)}
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: policy}}
 	for index, name := range []string{"admin", "reviewer"} {
@@ -68,7 +73,7 @@ func NewHistoryWithPolicy(t testing.TB, memberCount int, policy string) *History
 		})
 	}
 	var err error
-	h.GenesisEntries, err = state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, SnapshotPeriod: time.Minute, Changes: changes})
+	h.GenesisEntries, err = state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, SnapshotPeriod: time.Minute, Changes: changes, Rules: rules})
 	require.NoError(t, err)
 	h.Chain = chaintest.New(t, memberCount, h.GenesisEntries...)
 	h.Genesis = h.Chain.Council
