@@ -5,14 +5,12 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could lose data or mislead
 
-- A report's backlog is bounded in rows, not in bytes.
-- By estimate, a client cannot follow over 2,000 membership changes at once, or read 64 pending requests with 680 uncounted reviews each.
-- From reading: the monitor counts its own state file as a claim, so it can skip one of only two members that answer. A report on held segments may show a request as pending or unused if its later entries are deleted.
-- The count of displaced uses of break-glass omits those from before rules version 6. It showed 12 of 21 in one run.
-- The console shows the evidence of two cuts as prepare statements of epoch 0. Such evidence has not been logged or replayed under rules versions 1 to 5.
+- A member whose newest snapshot is later than its peers', as after a wipe, may delete expired objects that they have evicted. By reading, it stays within the retention and the holds, so they would only report damage for a while.
+- CSV and Parquet have no column for `not_before`, so only JSON Lines and `audit report` show an approval's later window.
 
 ## Could deny what should be allowed
 
+- By estimate, a client cannot follow over 2,000 membership changes at once, or read 64 pending requests with 680 uncounted reviews each. The read would fail.
 - If exactly f honest members report a [time lag](suspended-hosts.md#time-windows), a faulty one can start and end it every 5 s. A device whose own clock has stepped too might then refuse new approvals.
 - A clock that is 35 days slow replaces a good confirmation of the pin with an old one, which was repeated with `council update`. If the membership is older than the limit, the pin is stale once the clock is corrected. The error names the remedy.
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
@@ -35,7 +33,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - The cost of a change does not count the grants and keys that a changed principal already has.
 - A backfill from peers by a member with `retention_days`, whose archive lacks the segments, still waits for the archiver's passes. A new member also builds one search index every 20 s.
 - `bulwark-lab history --redeem` writes at most 57,000 entries a second on 32 cores, so no backfill or set of shards has been measured on a log of over 9 million entries, and a backfill at only one size.
-- `audit prove` of a deleted entry waits for the API's timeout of 10 s before it reports the deletion.
 - From reading: a light client's usual latency follows a slower council only after about seven answers. If the delay rises to 850 ms, a withheld call can meanwhile wait 1.45 s.
 - From reading: one false refusal takes a valid submission that is slower than 600 ms to 2f + 1 members. One very slow lone retry keeps a client's target latency high until the next one.
 - From reading: a principal's backoff also delays its urgent copies. A snapshot start writes a whole snapshot before the member votes.
@@ -58,7 +55,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 ## Never tried on real processes
 
 - A full table of open attempts, and a full shared table of unacknowledged uses.
-- The bulk catch-up of a voting member that the others outrun, the runbook "Rolled-back member", and the portal behind a load balancer.
+- The bulk catch-up of a voting member that the others outrun, and the portal behind a load balancer.
 
 | Area | Untried |
 |---|---|

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit/export"
@@ -195,6 +196,24 @@ func TestCSVHasNoFormulaUnderAnyDelimiter(t *testing.T) {
 		}
 		if context := require.Value(certificate.ParseContextJSON([]byte(row[8]))); context != request.Context {
 			t.Errorf("%q gives the context %s", text, context)
+		}
+	}
+}
+
+func TestNoCSVCellExceedsTheLimitOfASpreadsheet(t *testing.T) {
+	for _, text := range []string{strings.Repeat(";", 25_000), strings.Repeat("é<", 8_000)} {
+		changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text + text}}
+		request := &certificate.Request{Kind: certificate.RequestAction, Context: require.Value(certificate.NewContext(map[string]any{"note": text}))}
+		records := []logrecord.Record{
+			{Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}},
+			{Entry: &certificate.Entry{Kind: certificate.EntryGenesis}, Changes: changes},
+		}
+		rows := require.Value(csv.NewReader(bytes.NewReader(encodeAllRecords(t, export.FormatCSV, records))).ReadAll())
+		require.Equal(t, "whether the context says that it is truncated", strings.HasSuffix(rows[0][8], "(truncated, see the JSON form)"), true)
+		for _, cell := range slices.Concat(rows...) {
+			if len(cell) > 32_767 || !utf8.ValidString(cell) {
+				t.Errorf("a cell has %d bytes, expected at most 32767 of valid UTF-8", len(cell))
+			}
 		}
 	}
 }

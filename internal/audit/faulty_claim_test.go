@@ -198,6 +198,12 @@ func TestMonitorPassesOverOneCheckpointWithUnreadableTiles(t *testing.T) {
 	require.Equal(t, "whether f + 1 such members are an outage", errors.Is(err, ErrNoSource), true)
 	_, _, err = newHistoryReader(t, h, Config{}, current, current, current, current).Monitor(t.Context(), oldStatePath)
 	require.Equal(t, "whether such a state file is an outage", errors.Is(err, ErrNoSource), true)
+
+	statePath, down := filepath.Join(t.TempDir(), "monitor.json"), http.NotFoundHandler()
+	_, _, err = newHistoryReader(t, h, Config{}, current, current, current, current).Monitor(t.Context(), statePath)
+	require.NoError(t, err)
+	_, _, err = newHistoryReader(t, h, Config{}, old, current, down, down).Monitor(t.Context(), statePath)
+	require.Equal(t, "whether one of two members is an outage beside a state file", errors.Is(err, ErrNoSource), true)
 }
 
 // Two of four members have started from a snapshot, and have not learned where the log starts.

@@ -143,6 +143,26 @@ func TestAuditReadsHeldSegmentsBeforeAHole(t *testing.T) {
 	}
 }
 
+// Each approval of a held run could have been used in the deleted segment after it.
+func TestReportCallsNoApprovalUnusedWhoseUseMayBeDeleted(t *testing.T) {
+	t.Parallel()
+	h := newHeldHistory(t, false, 0, 3, 6)
+	h.forEachReader(t, func(t *testing.T, newReader func(*warningList) *Reader) {
+		countUses := func(selection logrecord.Range) map[string]int {
+			counts := make(map[string]int)
+			require.Value(newReader(new(warningList)).ReportAll(t.Context(), logrecord.Filter{Range: selection}, func(row *ReportRow) bool {
+				counts[fmt.Sprint(row.Use, " ", row.IsIncomplete)]++
+				return true
+			}))
+			return counts
+		}
+		held := countUses(logrecord.Range{FromIndex: h.held[1].Start.LogSize, ToIndex: h.held[2].End.LogSize})
+		require.Equal(t, fmt.Sprint("whether a held run has unknown uses and no unused approval: ", held), held["unknown true"] > 0 && held["unused false"]+held["unused true"] == 0, true)
+		retained := countUses(logrecord.Range{FromIndex: h.held[7].Start.LogSize})
+		require.Equal(t, fmt.Sprint("whether the retained log has unused approvals and no unknown use: ", retained), retained["unused false"] > 0 && retained["unknown true"] == 0, true)
+	})
+}
+
 // headerReplacer replaces segment.LogHeldHeader.
 type headerReplacer struct {
 	http.ResponseWriter

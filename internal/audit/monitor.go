@@ -142,7 +142,7 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 		}
 	}
 	newest = observations[len(observations)-1]
-	skippedCount, err := r.checkPrefixes(ctx, observations)
+	skippedCount, err := r.checkPrefixes(ctx, observations, memberCount)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -159,8 +159,8 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 }
 
 // checkPrefixes compares each of the sorted observations with the last. One that cannot be compared hides no violation of another.
-// It skips those of up to f members with a warning, since a faulty member can serve any old checkpoint whose tiles no member can read.
-func (r *Reader) checkPrefixes(ctx context.Context, observations []*Observation) (skippedCount int, _ error) {
+// Of the memberCount members that have answered, it skips those of a minority of up to f with a warning, since a faulty member can serve any old checkpoint whose tiles no member can read.
+func (r *Reader) checkPrefixes(ctx context.Context, observations []*Observation, memberCount int) (skippedCount int, _ error) {
 	const minRetention = state.MinRetentionDays * 24 * time.Hour
 	newest := observations[len(observations)-1]
 	results := map[tlog.Tree]error{newTree(newest.LogSize, newest.Root): nil}
@@ -187,7 +187,7 @@ func (r *Reader) checkPrefixes(ctx context.Context, observations []*Observation)
 			outageErrs = append(outageErrs, fmt.Errorf("compare the checkpoint of %s: %w", cmp.Or(observation.source, "the state file"), err))
 		}
 	}
-	if isStateSkipped || len(outageErrs) > r.countToleratedClaims(len(observations)) {
+	if isStateSkipped || len(outageErrs) > r.countToleratedClaims(memberCount) {
 		return 0, outageErrs[0]
 	}
 	for _, err := range outageErrs {

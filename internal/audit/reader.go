@@ -99,9 +99,10 @@ type Reader struct {
 	config Config
 	layout segment.Layout
 	// chunkEntryCount is the intended size of a chunk.
-	chunkEntryCount float64
-	reportBacklog   int
-	scrubEntryCount uint64
+	chunkEntryCount   float64
+	reportBacklog     int
+	reportBacklogSize int
+	scrubEntryCount   uint64
 	// archiveLagLimit is the number of entries before the tip that a working archive may lack.
 	archiveLagLimit uint64
 	archiveWarning  sync.Once
@@ -148,7 +149,8 @@ func NewReader(config Config) *Reader {
 	}
 	return &Reader{
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << segment.DefaultLayout.SegmentBits,
-		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog, scrubEntryCount: defaultScrubEntryCount,
+		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, scrubEntryCount: defaultScrubEntryCount,
+		reportBacklog: defaultReportBacklog, reportBacklogSize: defaultReportBacklogSize,
 		failureCounts: make(map[string]int), layout: cmp.Or(config.Layout, segment.DefaultLayout), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays, maxLogLead: defaultMaxLogLead, progressTimeout: defaultProgressTimeout,
 		held: heldRuns{byHeights: make(map[segment.HeightRange]*heldRun)},

@@ -13,8 +13,16 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/searchindex"
 )
 
-// defaultReportBacklog bounds the rows in memory.
-const defaultReportBacklog = 1 << 18
+const (
+	// defaultReportBacklog bounds the rows in memory, and defaultReportBacklogSize the bytes that they hold besides.
+	defaultReportBacklog     = 1 << 18
+	defaultReportBacklogSize = 128 << 20
+	// rowItemSize is about the size of a review, a use, a result or a fleet's resource without its texts.
+	rowItemSize = 64
+)
+
+// UseUnknown replaces describe.UseUnused in a row that is incomplete.
+const UseUnknown describe.Use = "unknown"
 
 // ReportRow joins an action or a governance request with its reviews, decision and use.
 type ReportRow struct {
@@ -60,7 +68,13 @@ type ReportRow struct {
 	Operation *describe.Operation `json:"operation,omitzero"`
 	ExpiresAt time.Time           `json:"expires_at,omitzero"`
 
+	// IsIncomplete means that the row was still open at the end of a run of held segments, which deleted entries follow.
+	// It may then lack a decision, a use, a result or an acknowledgment.
+	IsIncomplete bool `json:"incomplete,omitzero"`
+
 	key certificate.RequestKey
+	// size is the row's part of reporter.queuedSize.
+	size int
 	// subject has the changes of a governance request until the row is emitted.
 	subject *describe.Subject
 	// lastIndex is that of the latest entry applied, which a later pass may read again.
@@ -152,6 +166,8 @@ type reporter struct {
 	discontinuity discontinuityTracker
 	// backlogLimit is the length of queue at which final rows pass the open ones, and new requests are deferred.
 	backlogLimit int
+	// queuedSize estimates the variable bytes of the rows in queue. backlogSizeLimit limits it as backlogLimit does their number.
+	queuedSize, backlogSizeLimit int
 	// isDeferring means that the requests from resumeIndex on are left to another pass. Earlier ones have had their row.
 	isDeferring bool
 	resumeIndex uint64
@@ -174,7 +190,7 @@ type reporter struct {
 // Report calls yield for each matching request that was made in the filter's
 // range, until it returns false. It reads beyond the range while one of them can
 // still be reviewed or used. Rows come in log order, except that one which stays
-// open while defaultReportBacklog rows wait comes when it is final. If that many are open,
+// open while the backlog is full comes when it is final. If open rows fill the backlog,
 // later requests are read again once half of them are final. Filter.Principal
 // does not match a principal who only used the approval.
 //
@@ -217,7 +233,7 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 		return Coverage{}, err
 	}
 	report.rows, report.backlogLimit = make(map[certificate.RequestKey]*ReportRow), r.reportBacklog
-	report.ends = operationEnds{}
+	report.ends, report.backlogSizeLimit = operationEnds{}, r.reportBacklogSize
 	report.firstIndex = max(start.LogSize, filter.FromIndex)
 	for {
 		coverage, err := r.scanReportPass(ctx, tip, report, start, end)
@@ -251,7 +267,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 			if !r.isUnderRetiredKeys(last.Height) {
 				now = last.Time.Time()
 			}
-			if !report.emitFinalRows(now) || report.isDeferring && len(report.queue) <= report.backlogLimit/2 ||
+			if !report.emitFinalRows(now) || report.isDeferring && report.hasRoomToResume() ||
 				len(report.queue) == 0 && last.LogSize >= end.LogSize && filter.IsEndedBy(tip.LogSize, tip.Time) {
 				return errScanStopped
 			}
@@ -265,8 +281,11 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 		return Coverage{}, err
 	}
 	var ordered, stillOpen []*ReportRow
+	_, isBeforeHole := r.findHeldStart(tip)
 	for _, row := range report.queue {
-		if !row.settle(tip.Time.Time()) && row.isOutOfOrder {
+		isOpen := !row.settle(tip.Time.Time())
+		row.IsIncomplete = isOpen && isBeforeHole
+		if isOpen && row.isOutOfOrder {
 			stillOpen = append(stillOpen, row)
 		} else {
 			ordered = append(ordered, row)
@@ -276,10 +295,16 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 		return Coverage{}, err
 	}
 	// The search index has no statements, but its snapshot has their result.
-	discontinuityIndex := max(report.discontinuity.index, r.snapshotDiscontinuityIndex.Load())
+	discontinuityIndex := report.discontinuity.index
+	if !isBeforeHole { // the snapshot's discontinuity may follow the deleted uses
+		discontinuityIndex = max(discontinuityIndex, r.snapshotDiscontinuityIndex.Load())
+	}
 	for _, row := range append(ordered, stillOpen...) {
 		if row.status != nil && row.DecisionIndex < discontinuityIndex {
 			row.status.IsExpired = true
+		}
+		if row.IsIncomplete && row.Operation.IsActive() {
+			row.Operation.State = ""
 		}
 		if !report.emitRow(row) {
 			break
@@ -326,6 +351,7 @@ func (r *reporter) addRecord(record *logrecord.Record) {
 			r.recordEarlierRequest(record, request.Target.Key(), request.Target.ID)
 		} else if record.Index > row.lastIndex {
 			row.addCitation(record)
+			r.growRow(row, rowItemSize+len(request.Justification)+len(request.Resource))
 		}
 	}
 }
@@ -347,7 +373,7 @@ func (r *reporter) addRequest(record *logrecord.Record) {
 	if r.isDeferring || record.Index < r.resumeIndex || r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.SelectsRecord(record) {
 		return
 	}
-	if len(r.queue) >= r.backlogLimit {
+	if len(r.queue) >= r.backlogLimit || r.queuedSize >= r.backlogSizeLimit {
 		r.isDeferring, r.resumeIndex = true, record.Index
 		return
 	}
@@ -362,6 +388,22 @@ func (r *reporter) addRequest(record *logrecord.Record) {
 	}
 	row.setDecision(record, r.filter.Resource, r.ends)
 	r.queue, r.rows[row.key] = append(r.queue, row), row
+	r.growRow(row, estimateRequestSize(request))
+}
+
+// estimateRequestSize returns the bytes that a row holds for request. A fleet's names are also held decoded.
+func estimateRequestSize(request *certificate.Request) int {
+	return request.Context.EncodedSize() + len(request.Justification) + len(request.Payload) + rowItemSize*request.Resources.Len() + request.Resources.NameSize()
+}
+
+func (r *reporter) growRow(row *ReportRow, size int) {
+	row.size += size
+	r.queuedSize += size
+}
+
+// hasRoomToResume reports whether the backlog is at most half full.
+func (r *reporter) hasRoomToResume() bool {
+	return len(r.queue) <= r.backlogLimit/2 && r.queuedSize <= r.backlogSizeLimit/2
 }
 
 // recordEarlierRequest records that record acts on a request which may precede the range.
@@ -401,7 +443,7 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 		r.queue[0], r.queue = nil, r.queue[1:]
 	}
 	// Visiting every row after each of many small chunks would cost more than reading them.
-	if !r.isDeferring || r.recentRecordCount < r.backlogLimit/8 {
+	if !r.isDeferring || r.recentRecordCount < len(r.queue)/8 {
 		return true
 	}
 	r.recentRecordCount = 0
@@ -419,6 +461,7 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 
 func (r *reporter) emitRow(row *ReportRow) bool {
 	delete(r.rows, row.key)
+	r.queuedSize -= row.size
 	if row.subject != nil { // the queue may still hold row, and must not keep its parsed changes
 		row = new(*row)
 		row.Changes = row.subject.ListChanges()
@@ -432,6 +475,9 @@ func (r *reporter) emitRow(row *ReportRow) bool {
 	}
 	if row.status != nil {
 		row.Use, row.FleetUse, row.ActionResult = row.status.GetUse(), row.status.GetFleetUse(), row.status.GetResult()
+		if row.IsIncomplete && row.Use == describe.UseUnused {
+			row.Use = UseUnknown
+		}
 	}
 	r.isStopped = !r.yield(row)
 	return !r.isStopped

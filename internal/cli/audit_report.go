@@ -79,6 +79,13 @@ func formatReportRow(row *audit.ReportRow, filter *logrecord.Filter) []any {
 	} else if row.Acknowledgment != nil {
 		use += ", acknowledged by " + row.Acknowledgment.Principal
 	}
+	outcome := fmt.Sprintf("%s (%s)", row.Outcome, row.Reason)
+	if row.IsIncomplete {
+		details = append(details, "INCOMPLETE: the later entries are deleted")
+		if row.Outcome == certificate.OutcomePending {
+			outcome = "unknown, last " + outcome
+		}
+	}
 	if !row.Context.IsZero() {
 		details = append(details, codec.FormatJSONForDisplay(row.Context.String()))
 	}
@@ -91,7 +98,7 @@ func formatReportRow(row *audit.ReportRow, filter *logrecord.Filter) []any {
 	subject := describe.Subject{Resource: row.Resource, Resources: row.Resources}
 	return []any{
 		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(filter.FormatResources(&subject), "-"),
-		fmt.Sprintf("%s (%s)", row.Outcome, row.Reason), cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),
+		outcome, cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),
 	}
 }
 

@@ -34,7 +34,11 @@ const (
 	FirstColumnCount = 17
 	// SecondColumnCount is that of version 2.
 	SecondColumnCount = 21
-	// maxChangesCellSize keeps a cell within what spreadsheets and CSV libraries read.
+	// maxCellSize is what spreadsheets and CSV libraries read. Escapes can make a request's context six times as long as the request.
+	maxCellSize = 32_767
+	// truncationSuffix ends a cell that would exceed maxCellSize.
+	truncationSuffix = " (truncated, see the JSON form)"
+	// maxChangesCellSize selects whole changes, which usually fit in a cell.
 	maxChangesCellSize = 30_000
 	// MaxRepeatedCellSize is the size above which the later rows of a fleet have omittedCell. Any
 	// principal could otherwise add 2,000 copies of 32 KiB with each request.
@@ -141,7 +145,7 @@ func formatRow(r *logrecord.Record, filter *logrecord.Filter) ([]string, error) 
 	}
 	row = append(row[:SecondColumnCount-1], changes)
 	for i, cell := range row {
-		row[i] = escapeCell(cell)
+		row[i] = truncateCell(escapeCell(cell))
 	}
 	if r.Request != nil && r.Request.Report != nil {
 		report := r.Request.Report
@@ -156,4 +160,11 @@ func escapeCell(cell string) string {
 		return formulaPattern.ReplaceAllString(escaped, "$1'$2")
 	}
 	return escaped
+}
+
+func truncateCell(cell string) string {
+	if len(cell) <= maxCellSize {
+		return cell
+	}
+	return strings.ToValidUTF8(cell[:maxCellSize-len(truncationSuffix)], "") + truncationSuffix
 }
