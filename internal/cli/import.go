@@ -143,7 +143,7 @@ func (f *importFlags) mergeRota(s *session, registry *roster.Registry) (certific
 	if f.id != (certificate.RequestID{}) {
 		now = f.id.Time()
 	}
-	changes, others, err := f.imported.Rota.Merge(current, certificate.TimestampOf(now.Time().Truncate(day).Add(-day)))
+	changes, others, err := f.imported.MergeRota(current, certificate.TimestampOf(now.Time().Truncate(day).Add(-day)))
 	if f.endsOtherGrants {
 		changes = append(changes, others...)
 	} else if len(others) > 0 {

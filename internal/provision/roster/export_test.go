@@ -8,3 +8,12 @@ func Parse(policyText, name string, data []byte) (certificate.ChangeSet, error) 
 	parser.parseFile(name, data)
 	return parser.finish()
 }
+
+// NewRotaRoster returns the roster of one file for each of rotas.
+func NewRotaRoster(rotas ...Rota) *Roster {
+	p := parser{grants: Rota{}, rotaStarts: map[string]roleStarts{}}
+	for _, rota := range rotas {
+		p.addRota(rota)
+	}
+	return &Roster{Rota: p.grants, rotaStarts: p.rotaStarts}
+}

@@ -113,41 +113,58 @@ func convertToGrants(row *certificate.Change) error {
 	return nil
 }
 
-// addTerms records the period or the grants of row, which t has parsed, and returns row without its period.
-func (p *parser) addTerms(t *table, row certificate.Change) certificate.Change {
-	if t.kind == certificate.ChangeSetGrants {
-		p.grants[row.Name] = append(p.grants[row.Name], row.Grants...)
-	} else if t.hasPeriod() {
+// addPeriod records the period of row, which t has parsed, and returns row without it.
+func (p *parser) addPeriod(t *table, row certificate.Change) certificate.Change {
+	if t.hasPeriod() {
 		p.periods = append(p.periods, certificate.Change{Kind: certificate.ChangeSetPeriod, Name: row.Name, Period: row.Period})
 	}
 	row.Period = certificate.Period{}
 	return row
 }
 
-// Rota holds the grants of all rota files, by principal.
+// addRota takes the grants of one file, whose starts apply only to its own principals.
+func (p *parser) addRota(rota Rota) {
+	starts := rota.findStarts()
+	for name, grants := range rota {
+		p.grants[name] = append(p.grants[name], grants...)
+		if p.rotaStarts[name] == nil {
+			p.rotaStarts[name] = roleStarts{}
+		}
+		for role, start := range starts {
+			p.rotaStarts[name].addStart(role, start)
+		}
+	}
+}
+
+// Rota holds grants by principal.
 type Rota map[string][]certificate.RoleGrant
 
-// findStarts returns the earliest start of each role of r.
-func (r Rota) findStarts() map[string]certificate.Timestamp {
-	starts := map[string]certificate.Timestamp{}
+// roleStarts holds the earliest start of each of some roles.
+type roleStarts map[string]certificate.Timestamp
+
+func (s roleStarts) addStart(role string, start certificate.Timestamp) {
+	if earliest, exists := s[role]; !exists || start < earliest {
+		s[role] = start
+	}
+}
+
+func (r Rota) findStarts() roleStarts {
+	starts := roleStarts{}
 	for _, grants := range r {
 		for _, grant := range grants {
-			if start, exists := starts[grant.Role]; !exists || grant.Period.StartsAt < start {
-				starts[grant.Role] = grant.Period.StartsAt
-			}
+			starts.addStart(grant.Role, grant.Period.StartsAt)
 		}
 	}
 	return starts
 }
 
-// Merge returns a certificate.ChangeSetGrants for each principal of r, sorted by name. current holds the grants in force.
+// MergeRota returns a certificate.ChangeSetGrants for each principal of r.Rota, sorted by name. current holds the grants in force.
 //
-// For each of its roles, r replaces those principals' grants from its earliest start of that role on, so next month's rota keeps
+// For each of its roles, a file replaces its principals' grants from its earliest start of that role on, so next month's rota keeps
 // the rest of this month's. Grants that ended before obsoleteAt are dropped. others are the changes that would
-// also end those roles at that start for the principals who are not in r.
-func (r Rota) Merge(current map[string][]certificate.RoleGrant, obsoleteAt certificate.Timestamp) (changes, others certificate.ChangeSet, err error) {
-	starts := r.findStarts()
-	cutGrants := func(name string) (kept []certificate.RoleGrant, isCut bool) {
+// also end those roles, at the earliest start in any file, for the principals who are in none.
+func (r *Roster) MergeRota(current map[string][]certificate.RoleGrant, obsoleteAt certificate.Timestamp) (changes, others certificate.ChangeSet, err error) {
+	cutGrants := func(name string, starts roleStarts) (kept []certificate.RoleGrant, isCut bool) {
 		for _, grant := range current[name] {
 			start, isReplaced := starts[grant.Role]
 			if isReplaced && !grant.Period.HasExpired(start) {
@@ -162,16 +179,17 @@ func (r Rota) Merge(current map[string][]certificate.RoleGrant, obsoleteAt certi
 		}
 		return kept, isCut
 	}
-	for name, grants := range r {
-		kept, _ := cutGrants(name)
+	for name, grants := range r.Rota {
+		kept, _ := cutGrants(name, r.rotaStarts[name])
 		merged := certificate.SortGrants(append(kept, slices.DeleteFunc(slices.Clone(grants), func(grant certificate.RoleGrant) bool { return grant.Period.HasExpired(obsoleteAt) })...))
 		if len(merged) > certificate.MaxGrantCount {
 			err = errors.Join(err, fmt.Errorf("principal %q would have %d grants, and the limit is %d; import a shorter rota", name, len(merged), certificate.MaxGrantCount))
 		}
 		changes = append(changes, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: merged})
 	}
+	starts := r.Rota.findStarts()
 	for name := range current {
-		if kept, isCut := cutGrants(name); isCut && r[name] == nil {
+		if kept, isCut := cutGrants(name, starts); isCut && r.Rota[name] == nil {
 			others = append(others, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: kept})
 		}
 	}

@@ -62,10 +62,15 @@ func TestRotaReplacesGrantsFromItsFirstShiftOn(t *testing.T) {
 		"bob": {newGrant("duty", 20, 25), newGrant("duty", 30, 40)},
 		"cy":  {newGrant("duty", 20, 30), newGrant("other", 40, 50)},
 	}
-	changes, others, err := roster.Rota{"ann": {newGrant("duty", 40, 45)}, "dee": {newGrant("duty", 30, 40)}}.Merge(current, 8)
+	changes, others, err := roster.NewRotaRoster(roster.Rota{"ann": {newGrant("duty", 40, 45)}, "dee": {newGrant("duty", 30, 40)}}).MergeRota(current, 8)
 	require.NoError(t, err)
 	require.Equal(t, "changes", formatChanges(changes), "ann: duty 10-20; duty 25-30; duty 40-45; other 40-50;dee: duty 30-40;")
 	require.Equal(t, "changes of others", formatChanges(others), "bob: duty 20-25;")
+
+	// The earlier start of another file does not apply to ann.
+	changes, _, err = roster.NewRotaRoster(roster.Rota{"ann": {newGrant("duty", 40, 45)}}, roster.Rota{"dee": {newGrant("duty", 10, 40)}}).MergeRota(current, 8)
+	require.NoError(t, err)
+	require.Equal(t, "changes of two files", formatChanges(changes), "ann: duty 10-20; duty 25-40; duty 40-45; other 40-50;dee: duty 10-40;")
 }
 
 func TestCellThatWouldNotLimitAccessIsRefused(t *testing.T) {

@@ -117,14 +117,18 @@ func checkShift(shift *certificate.Change, principal *client.Principal, now cert
 func (r *Roster) ListRotaWarnings(registry *Registry) []string {
 	principals, starts := r.applyRows(registry), r.Rota.findStarts()
 	var problems []policy.Problem
-	firstLocations := map[string]string{}
+	type roleStart struct {
+		role  string
+		start certificate.Timestamp
+	}
+	firstLocations := map[roleStart]string{}
 	for _, row := range r.rows {
 		if row.change.Kind != certificate.ChangeSetGrants {
 			continue
 		}
 		for _, role := range row.change.Roles {
-			if firstLocations[role] == "" && row.change.Period.StartsAt == starts[role] {
-				firstLocations[role] = row.location
+			if key := (roleStart{role, row.change.Period.StartsAt}); firstLocations[key] == "" {
+				firstLocations[key] = row.location
 			}
 		}
 		principal := principals[row.change.Name]
@@ -144,8 +148,8 @@ func (r *Roster) ListRotaWarnings(registry *Registry) []string {
 				problems = append(problems, policy.Problem{Text: fmt.Sprintf("the rota does not limit those who have the role %q permanently", role), Subject: name})
 			}
 		}
-		for _, role := range r.Rota.listEndedRoles(&principal, starts, registry.Time) {
-			text := fmt.Sprintf("the rota replaces the grants of the role %q from the start in %s on, which ends the current shift of", role, firstLocations[role])
+		for _, role := range r.Rota.listEndedRoles(&principal, r.rotaStarts[name], registry.Time) {
+			text := fmt.Sprintf("the rota replaces the grants of the role %q from the start in %s on, which ends the current shift of", role, firstLocations[roleStart{role, r.rotaStarts[name][role]}])
 			problems = append(problems, policy.Problem{Text: text, Subject: name})
 		}
 	}
@@ -158,8 +162,8 @@ func canWorkShift(principal *client.Principal, shift certificate.Period, now cer
 	return principal.Status != client.PrincipalSuspended && principal.Period.HasStarted(max(shift.StartsAt, now)) && (expiresAt == 0 || shift.HasExpired(expiresAt))
 }
 
-// listEndedRoles returns the roles that principal has by a grant at now, and would lose at once by its rows in r. starts is the result of findStarts.
-func (r Rota) listEndedRoles(principal *client.Principal, starts map[string]certificate.Timestamp, now certificate.Timestamp) (roles []string) {
+// listEndedRoles returns the roles that principal has by a grant at now, and would lose at once by its rows in r. starts are those of its files.
+func (r Rota) listEndedRoles(principal *client.Principal, starts roleStarts, now certificate.Timestamp) (roles []string) {
 	shifts := r[principal.Name]
 	isCurrent := func(grant certificate.RoleGrant) bool {
 		return grant.Period.HasStarted(now) && !grant.Period.HasExpired(now)

@@ -32,6 +32,8 @@ type Roster struct {
 	// columns has those of the file of each row.
 	columns map[rowKey][]column
 	rows    []sourceRow
+	// rotaStarts has, for each principal of Rota, the earliest start of each role in the files that list that principal.
+	rotaStarts map[string]roleStarts
 }
 
 // sourceRow is a parsed row, with its period, and the file that has it.
@@ -68,14 +70,14 @@ func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
 	if err := roster.Check(nil); err != nil {
 		return nil, err
 	}
-	grants, _, err := roster.Rota.Merge(nil, 0)
+	grants, _, err := roster.MergeRota(nil, 0)
 	return append(roster.Changes, grants...), err
 }
 
 // Read returns the rows of the files at paths, or the errors of the first
 // few bad rows. A role must have the case in which policyText names it.
 func Read(policyText string, paths ...string) (*Roster, error) {
-	parser := parser{roles: newRoleSpellings(policyText), grants: Rota{}}
+	parser := parser{roles: newRoleSpellings(policyText), grants: Rota{}, rotaStarts: map[string]roleStarts{}}
 	for _, path := range paths {
 		data, err := codec.ReadFile(path, codec.MaxInputSize)
 		if err != nil {
@@ -87,7 +89,7 @@ func Read(policyText string, paths ...string) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes)), parser.rows}
+	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes)), parser.rows, parser.rotaStarts}
 	for _, row := range parser.rows {
 		roster.columns[rowKey{row.change.Kind, row.change.Name}] = row.columns
 	}
@@ -95,13 +97,14 @@ func Read(policyText string, paths ...string) (*Roster, error) {
 }
 
 type parser struct {
-	changes   certificate.ChangeSet
-	rows      []sourceRow
-	periods   certificate.ChangeSet
-	grants    Rota
-	errs      []error
-	roles     roleSpellings
-	locations map[string]string // where each name and key was first used
+	changes    certificate.ChangeSet
+	rows       []sourceRow
+	periods    certificate.ChangeSet
+	grants     Rota
+	rotaStarts map[string]roleStarts
+	errs       []error
+	roles      roleSpellings
+	locations  map[string]string // where each name and key was first used
 }
 
 func (p *parser) finish() (certificate.ChangeSet, error) {
@@ -125,6 +128,7 @@ func (p *parser) parseFile(name string, data []byte) {
 		p.errs = append(p.errs, fmt.Errorf("%s: %w", name, err))
 		return
 	}
+	rota := Rota{}
 	for _, row := range table.rows {
 		location := fmt.Sprintf("%s line %d", name, row.line)
 		change, err := table.parseRow(row.cells)
@@ -139,11 +143,13 @@ func (p *parser) parseFile(name string, data []byte) {
 			p.errs = append(p.errs, fmt.Errorf("%s: %w", location, err))
 		}
 		p.rows = append(p.rows, sourceRow{change, location, table.columns})
-		change = p.addTerms(table, change)
-		if !isRota {
-			p.changes = append(p.changes, change)
+		if isRota {
+			rota[change.Name] = append(rota[change.Name], change.Grants...)
+		} else {
+			p.changes = append(p.changes, p.addPeriod(table, change))
 		}
 	}
+	p.addRota(rota)
 }
 
 func (p *parser) checkUnique(change *certificate.Change, location string) error {
