@@ -43,6 +43,21 @@ func (u periodUpdate) applyTo(period certificate.Period) (certificate.Period, er
 	return period, nil
 }
 
+func (u periodUpdate) keepsOneBound() bool { return (u.startsAt == nil) != (u.expiresAt == nil) }
+
+// applyToGrant takes a bound that u lacks from the grant of role in current. Without either bound, the role is permanent.
+func (u periodUpdate) applyToGrant(role string, current []certificate.RoleGrant) (certificate.Period, error) {
+	current = slices.DeleteFunc(slices.Clone(current), func(grant certificate.RoleGrant) bool { return grant.Role != role })
+	switch {
+	case !u.keepsOneBound() || len(current) == 0:
+		return u.applyTo(certificate.Period{})
+	case len(current) > 1:
+		return certificate.Period{}, newUsageError("the principal has %d grants of the role %q, so it is not clear which bound stays; "+
+			"to replace them all, give the role both --starts-at and --expires-at, either of which may be %s", len(current), role, noBound)
+	}
+	return u.applyTo(current[0].Period)
+}
+
 // parse returns the updates by subject, which is "" or one of subjects.
 func (f *periodFlags) parse(subjects ...string) (map[string]periodUpdate, error) {
 	starts, err := parseBounds("starts-at", f.starts, subjects)
@@ -161,17 +176,19 @@ func (s *session) putPrincipalWithPeriods(put certificate.Change, keyPaths []str
 		return nil, err
 	}
 	grants := certificate.Change{Kind: certificate.ChangeSetGrants, Name: put.Name}
-	if keepsGrants {
-		principal, err := s.findPrincipalOrZero(put.Name)
-		if err != nil {
+	var principal client.Principal
+	if keepsGrants || slices.ContainsFunc(put.Roles, func(role string) bool { return updates[role].keepsOneBound() }) {
+		if principal, err = s.findPrincipalOrZero(put.Name); err != nil {
 			return nil, err
 		}
 		grants.Previous = changeset.GetPreviousTerms(grants.Kind, &principal)
-		grants.Grants = slices.DeleteFunc(principal.Grants, func(grant certificate.RoleGrant) bool { return slices.Contains(put.Roles, grant.Role) })
+	}
+	if keepsGrants {
+		grants.Grants = slices.DeleteFunc(slices.Clone(principal.Grants), func(grant certificate.RoleGrant) bool { return slices.Contains(put.Roles, grant.Role) })
 	}
 	var permanentRoles []string
 	for _, role := range put.Roles {
-		period, err := updates[role].applyTo(certificate.Period{})
+		period, err := updates[role].applyToGrant(role, principal.Grants)
 		switch {
 		case err != nil:
 			return nil, err
