@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -47,6 +48,9 @@ func (c *changeChecks) appendWaivers(changes certificate.ChangeSet, rules certif
 
 // checkApproval is checkAgainstCouncil for a reviewer. From Rules6 the flag overrules a problem only if the proposal does too.
 func (c *changeChecks) checkApproval(s *session, changes certificate.ChangeSet) error {
+	if err := checkApprovedOverrides(s, changes); err != nil {
+		return err
+	}
 	if !changes.MayDisableRestriction() || !c.ignoresProblems || changes.HasKind(certificate.ChangeIgnoreProblems) {
 		return c.checkAgainstCouncil(s, changes)
 	}
@@ -56,6 +60,26 @@ func (c *changeChecks) checkApproval(s *session, changes certificate.ChangeSet) 
 	}
 	if err := new(changeChecks).checkAgainstCouncil(s, changes); err != nil {
 		return fmt.Errorf("the proposal was made without --ignore-problems, so a review cannot overrule this: %w", err)
+	}
+	return nil
+}
+
+// checkApprovedOverrides fails if members would not admit an approval of changes, because a later proposal has added an attribute that they override.
+func checkApprovedOverrides(s *session, changes certificate.ChangeSet) error {
+	overrides, err := s.newChangeSetReader().FetchOverrides(changes)
+	waived := changeChecks{overriddenAttributes: slices.Collect(maps.Keys(changes.FindOverriddenAttributes()))}
+	problem := waived.checkOverrides(overrides)
+	var rules certificate.RulesVersion
+	if err == nil && problem != nil {
+		_, rules, err = s.fetchCompiledPolicy()
+	}
+	switch {
+	case isReadDenied(err):
+		return nil
+	case err != nil:
+		return s.explainError(err)
+	case problem != nil && rules >= certificate.Rules6: // an earlier version has no waivers
+		return fmt.Errorf("the registry has changed, so this must be proposed again: %w", problem)
 	}
 	return nil
 }
