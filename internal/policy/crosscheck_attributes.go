@@ -94,7 +94,11 @@ func (s *Set) findAttributeProblems(registry *Registry) []Problem {
 	for name, resource := range registry.Resources {
 		resourceAttributes[name] = resource.Attributes
 	}
-	return slices.Concat(slices.Concat(problemsByRule...), s.findMisspelledAttributes(principalVariable, principalAttributes), s.findMisspelledAttributes(resourceVariable, resourceAttributes))
+	return slices.Concat(slices.Concat(problemsByRule...), s.findMisspelledAttributes(principalVariable, principalAttributes), s.findMisspelledAttributes(resourceVariable, resourceAttributes),
+		s.findMiscasedValues(principalVariable, principalAttributes, func(r *rule, name string) bool { return r.principal.matchesPrincipal(registry.Principals[name]) }),
+		s.findMiscasedValues(resourceVariable, resourceAttributes, func(r *rule, name string) bool {
+			return r.resource.matchesResource(name) || strings.HasPrefix(string(r.resource.entity.ID), name+string(resourceSeparator)) // the scope may inherit from name
+		}))
 }
 
 // findRuleAttributeProblems takes the principals and the names of the resources of registry, both sorted.
