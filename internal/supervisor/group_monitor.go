@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -80,6 +82,14 @@ func (m *groupMonitor) waitForReports() {
 	case <-m.replies:
 	case <-time.After(monitorReplyTimeout):
 	}
+}
+
+// listReportedSignals returns the signals that the shell has been sent, and that consumeReport has not taken.
+func (m *groupMonitor) listReportedSignals() []os.Signal {
+	m.waitForReports()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Keys(m.reportTimes))
 }
 
 // consumeReport reports whether the shell also got the signal that this process received at receivedAt.

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -31,13 +32,14 @@ func ListHandledSignals() []os.Signal {
 	return slices.DeleteFunc(slices.Clone(forwardedSignals), signal.Ignored)
 }
 
-// Run runs child unless ctx has ended. The child gets each signal once,
+// Run runs child unless ctx has ended or a signal comes first. The child gets each signal once,
 // and decides how to stop safely in the middle of an action.
 func Run(ctx context.Context, child *exec.Cmd) error {
-	return runForwardingSignals(ctx, child, child.Start)
+	return runForwardingSignals(ctx, child, func(start func() error) error { return start() })
 }
 
-func runForwardingSignals(ctx context.Context, child *exec.Cmd, startChild func() error) error {
+// runForwardingSignals starts child through callStart, with which a test sends signals just before and after that.
+func runForwardingSignals(ctx context.Context, child *exec.Cmd, callStart func(start func() error) error) error {
 	signals := make(chan os.Signal, len(forwardedSignals))
 	signal.Notify(signals, ListHandledSignals()...)
 	defer signal.Stop(signals)
@@ -46,12 +48,46 @@ func runForwardingSignals(ctx context.Context, child *exec.Cmd, startChild func(
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if err := startChild(); err != nil {
+	started := child
+	if err := callStart(func() error {
+		g := startGate(child)
+		// These may have reached the group before the gate joined it. It gets every later one by itself.
+		if early := append(monitor.listReportedSignals(), drainSignals(signals)...); len(early) > 0 {
+			if g != nil {
+				_ = g.command.Process.Kill() // it may have exited
+				_ = g.command.Wait()         // it has run nothing
+				g.closeSocket()
+			}
+			return fmt.Errorf("the signal %q came before its start", early[0])
+		}
+		if g == nil {
+			return child.Start()
+		}
+		defer g.closeSocket()
+		started = g.command
+		return g.executeCommand(child.Path)
+	}); err != nil {
 		return err
 	}
-	for range len(signals) { // these may have reached the group before the child joined it
-		_ = child.Process.Signal(<-signals) // it may have exited
+	if started == child { // without a gate, these too may have preceded the child
+		for _, received := range drainSignals(signals) {
+			_ = child.Process.Signal(received) // it may have exited
+		}
 	}
+	err := forwardSignals(started, signals, monitor)
+	child.Process, child.ProcessState = started.Process, started.ProcessState
+	return err
+}
+
+func drainSignals(signals <-chan os.Signal) (received []os.Signal) {
+	for range len(signals) {
+		received = append(received, <-signals)
+	}
+	return received
+}
+
+// forwardSignals returns the result of child.Wait.
+func forwardSignals(child *exec.Cmd, signals <-chan os.Signal, monitor *groupMonitor) error {
 	exited := make(chan error, 1)
 	go func() { exited <- child.Wait() }()
 	var pending []os.Signal
