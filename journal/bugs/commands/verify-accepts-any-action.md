@@ -18,5 +18,6 @@ Only the caller knows which action it is about to take, so no check can replace 
 
 `exec` accepts parameters that its command ignores for the same reason: it cannot see which variables a program reads, and refusing every parameter without an `--expect` would stop each script that reads them. `--no-other-parameters` is that refusal.
 Allowing only the parameters whose variable the command line names would still stop scripts that pass a parameter for the policy alone, such as `mode=2` with a command that reads nothing. Outside scripts do that.
+Such a call has the same inputs as the mistake, in which a policy allows `mode=test` and the command ignores the mode: a parameter that the policy reads, and a command that reads nothing. Only the command's meaning differs, so no default can refuse one and run the other.
 
 **Tests.** `TestVerifyWithoutAnActionAcceptsNoApproval`, an expected failure.

@@ -14,15 +14,18 @@ A first draft let the signal end the shell, and so missed the second of two simu
 
 **Cost.** One more process, and forwarding takes 100 ms. Without `/bin/sh`, every signal is forwarded as before.
 
-**Open.** A signal that arrives while the command starts is forwarded at once, because it may have reached the group before the command joined it. If `exec` is not scheduled until the command has installed its handlers, the command gets it twice.
+**The instant of the start.** A signal that arrived while the command started was forwarded at once, because it might have reached the group before the command joined it. If `exec` was not scheduled until the command had installed its handlers, the command got it twice.
 No process can observe whether a signal preceded a fork, so an exact fix needs a gate between the fork and the command:
 
-| Gate | Why not |
+| Gate | Verdict |
 |---|---|
 | `/bin/sh -c 'read; exec "$@"'` | The shell changes the environment, and hides the error of a failed start. |
-| A second `bulwark` process, at about 8 ms | The Go runtime handles signals on other threads, so one that arrives during its `execve` is lost. That is worse than a repeat. |
+| A second `bulwark` process, at about 8 ms | Chosen on Linux. It was first rejected because a handler of the Go runtime could take a signal during the `execve`, so it restores the default actions with `rt_sigaction`. |
 | A stop at `execve` under `ptrace` | It disables set-user-ID commands such as `sudo`. |
 
-`TestGroupSignalDuringTheStartReachesTheCommandOnce` is the expected failure.
+Once the gate is ready, `exec` asks the monitor. Any signal until then prevents the command, and the gate gets every later one by itself. Only `argv[0]` selects that mode, so no argument of `bulwark`, as in a rule of `sudo`, reaches it.
+`TestGroupSignalDuringTheStartReachesTheCommandOnce`, `TestGroupSignalJustBeforeTheStartPreventsIt` and `TestGatePassesOnTheCommandsEnvironmentDescriptorsAndErrors` test it.
+
+**Open.** Other systems have no such raw call without cgo, and a gate needs `/proc/self/exe`. Without one the command starts directly, and `TestGroupSignalDuringAStartWithoutAGateReachesTheCommandOnce` is the expected failure.
 
 **Test.** `TestExecDoesNotRepeatProcessGroupSignal` and `TestExecDoesNotRepeatSimultaneousProcessGroupSignals` in `test/enforcement`.

@@ -7,8 +7,8 @@ On a busy machine the command had already printed its first line, and the test h
 
 **Fix.** `exec` counts those signals once, and the test waits for one forwarded signal before it begins. Its checks are the same, and it passes with the delay.
 
-**What remains.** A signal in the instant of the start can reach the command twice. `exec` cannot tell on which side of the fork it came, and losing it would be worse.
-`TestGroupSignalDuringTheStartReachesTheCommandOnce` holds that instant open, as an expected failure.
+**What remained.** Until [the gate](../enforcement/exec-group-signal-twice.md), a signal in the instant of the start could reach the command twice. `exec` cannot tell on which side of the fork it came, and losing it would be worse.
+`TestGroupSignalDuringTheStartReachesTheCommandOnce` holds that instant open.
 
 **Attempts.** A fix needs a child that joins the process group, and waits before it executes the command. Go has no hook between the fork and the exec.
 A wrapper shell was tried: dash drops variables such as `A-B`, dash and bash rewrite `IFS` and add `PWD`, and a waiting bash discards SIGQUIT.
