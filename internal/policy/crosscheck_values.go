@@ -68,7 +68,8 @@ func (s *Set) findMiscasedValues(variable types.String, attributesByEntity map[s
 		for attribute, texts := range r.findComparedStrings(variable) {
 			mayRestrict := r.mayRestrict()
 			for _, text := range texts {
-				if isNamed[spelling{attribute, text}] = true; mayRestrict {
+				isNamed[spelling{attribute, text}] = true
+				if mayRestrict {
 					key := spelling{attribute, strings.ToLower(text)}
 					restrictions[key], isRestricted[attribute] = append(restrictions[key], restriction{r, text}), true
 				}
