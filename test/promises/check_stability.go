@@ -55,15 +55,19 @@ func (c *checker) checkLeaderChanges(exemptPeriods []period) {
 }
 
 // checkOverloads requires that each overload reached the log, and that calmBound holds from overloadRecoveryTime after it.
+// Beside more than f faults, it requires only the first, and only if the council decided in the first half of the overload.
 func (c *checker) checkOverloads(submissions []*observation, exemptPeriods []period, sightings []viewSighting) {
 	for _, overload := range c.listOverloads() {
 		second, calm := int(overload.end.Sub(c.StartAt).Seconds()), getCalmPeriod(overload)
-		if slices.ContainsFunc(exemptPeriods, overload.overlaps) {
+		isExempt, firstHalf := slices.ContainsFunc(exemptPeriods, overload.overlaps), period{overload.start, overload.start.Add(overload.end.Sub(overload.start) / 2)}
+		if !isExempt || slices.ContainsFunc(c.entries, func(entry *certificate.Entry) bool { return firstHalf.contains(entry.Time) }) {
+			isLogged := slices.ContainsFunc(c.entries, func(entry *certificate.Entry) bool { return overload.contains(entry.Time) && isSurgeEntry(entry) })
+			c.Expect(checkCoverage, isLogged, "the log has no request of the overload that ended at %d s", second)
+		}
+		if isExempt {
 			c.Counts["overloads with more than f faults"]++
 			continue
 		}
-		isLogged := slices.ContainsFunc(c.entries, func(entry *certificate.Entry) bool { return overload.contains(entry.Time) && isSurgeEntry(entry) })
-		c.Expect(checkCoverage, isLogged, "the log has no request of the overload that ended at %d s", second)
 		calm.start = calm.start.Add(overloadRecoveryTime)
 		var waits []time.Duration
 		for _, o := range submissions {

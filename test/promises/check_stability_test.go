@@ -38,6 +38,29 @@ func TestOnlyFaultsJustifyAViewChange(t *testing.T) {
 	}
 }
 
+func TestOverloadMustReachACouncilThatDecidesBesideTooManyFaults(t *testing.T) {
+	otherEntry := &certificate.Entry{Time: getTime(11), Request: &certificate.Request{Principal: "engineer"}}
+	surgeEntry := &certificate.Entry{Time: getTime(12), Request: &certificate.Request{Principal: formatName(surgePrefix, 0)}}
+	for name, test := range map[string]struct {
+		entries     []*certificate.Entry
+		isViolation bool
+	}{
+		"halted council":      {nil, false},
+		"only other requests": {[]*certificate.Entry{otherEntry}, true},
+		"logged overload":     {[]*certificate.Entry{otherEntry, surgeEntry}, false},
+	} {
+		c := newTestChecker(record{Faults: []faults.Fault{
+			{Kind: faults.Kill, StartSeconds: 5, EndSeconds: 20, Target: faults.Target{IDs: []int{0, 1, 2}}},
+			{Kind: faults.RequestFlood, StartSeconds: 10, EndSeconds: 15},
+		}})
+		c.entries = test.entries
+		c.checkTiming(nil)
+		if c.Counts["overloads with more than f faults"] != 1 || c.hasViolation(checkCoverage) != test.isViolation {
+			t.Errorf("%s: counted %v and found %q, expected one exempt overload and a violation of the coverage: %t", name, c.Counts, c.ListViolations(), test.isViolation)
+		}
+	}
+}
+
 func TestLatencyIsNormalThreeSecondsAfterAnOverload(t *testing.T) {
 	for name, test := range map[string]struct {
 		slow        observation

@@ -68,10 +68,27 @@ func offerOverloads(ctx context.Context, directory, site string, startAt time.Ti
 	}
 	for _, fault := range schedule {
 		if fault.Kind == faults.RequestFlood {
+			followMembership(ctx, clients, startAt.Add(fault.Start()))
 			offerOverload(ctx, clients, startAt.Add(fault.Start()), startAt.Add(fault.End()), rate)
 		}
 	}
 	return ctx.Err()
+}
+
+// followMembership keeps the membership of clients current until endAt. A client follows
+// one change at a time, so the changes of a long run would otherwise outlast its overload.
+func followMembership(ctx context.Context, clients []*client.Client, endAt time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, endAt)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, c := range clients {
+		group.Go(func() {
+			for ; ctx.Err() == nil; _ = wait.Sleep(ctx, samplePeriod) {
+				_, _ = c.UpdateCouncil(ctx) // fails during an outage, and is repeated
+			}
+		})
+	}
+	group.Wait()
 }
 
 // offerOverload abandons all of its calls at endAt.
