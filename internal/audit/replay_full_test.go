@@ -47,7 +47,7 @@ func newDecidedLog(t *testing.T) *decidedLog {
 	return newDecidedLogWithRules(t, certificate.LatestRules)
 }
 
-func newDecidedLogWithRules(t *testing.T, rules certificate.RulesVersion) *decidedLog {
+func newDecidedLogWithRules(t *testing.T, rules certificate.RulesVersion, extraChanges ...certificate.Change) *decidedLog {
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: lenientPolicy}}
 	for _, name := range []string{"ada", "bob"} {
 		changes = append(changes, certificate.Change{
@@ -55,7 +55,11 @@ func newDecidedLogWithRules(t *testing.T, rules certificate.RulesVersion) *decid
 			Keys: []certificate.PrincipalKey{require.Value(certificate.NewPrincipalKey(newTestSigner(name).Public()))},
 		})
 	}
-	genesisEntries := require.Value(state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, Rules: rules}))
+	spec := state.GenesisSpec{Time: chaintest.GenesisTime, Changes: append(changes, extraChanges...), Rules: rules}
+	return startDecidedLog(t, require.Value(state.BuildGenesisEntries(spec)))
+}
+
+func startDecidedLog(t *testing.T, genesisEntries [][]byte) *decidedLog {
 	log := newTestLog(t, genesisEntries...)
 	return &decidedLog{log, require.Value(state.New(log.Council, genesisEntries, state.Options{})), func(uint64, *certificate.Entry) {}}
 }

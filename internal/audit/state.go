@@ -83,8 +83,9 @@ func (b *stateBuilder) applyBlocks(blocks []*certificate.Block) (err error) {
 	return err
 }
 
+// truncateBlock leaves a block whole if an inherited part must follow it.
 func (b *stateBuilder) truncateBlock(block *certificate.Block) *certificate.Block {
-	if b.endIndex == 0 || block.LogSize <= b.endIndex {
+	if b.endIndex == 0 || block.LogSize <= b.endIndex || b.machine.Directory().CountRemainingParts() > 1 {
 		return block
 	}
 	truncated, logSize := *block, max(b.endIndex, block.FirstIndex()+logrecord.CountInheritanceEntries(block))

@@ -23,6 +23,9 @@ var ErrLoading = errors.New("the council is loading the state of its predecessor
 // IsLoading reports whether d lacks a part of the inherited state.
 func (d *Directory) IsLoading() bool { return d.inheritance.RemainingCount > 0 }
 
+// CountRemainingParts returns the number of parts of the inherited state that d lacks.
+func (d *Directory) CountRemainingParts() int { return int(d.inheritance.RemainingCount) }
+
 // CheckLoaded returns ErrLoading, with the progress, if IsLoading.
 func (d *Directory) CheckLoaded() error {
 	if !d.IsLoading() {
@@ -40,7 +43,7 @@ func (m *Machine) CanBuild() bool { return m.inheritedParts != nil || !m.Directo
 
 // GetNextInheritedPart returns the part with which the block after the committed state starts, or nil. It requires CanBuild.
 func (m *Machine) GetNextInheritedPart() []byte {
-	if remainingCount := int(m.Directory().inheritance.RemainingCount); remainingCount > 0 {
+	if remainingCount := m.Directory().CountRemainingParts(); remainingCount > 0 {
 		return m.inheritedParts[len(m.inheritedParts)-remainingCount]
 	}
 	return nil
@@ -51,7 +54,7 @@ func (m *Machine) buildInheritedPart(e *executor) {
 	if !e.IsLoading() {
 		return
 	}
-	err := e.addInheritedPart(m.inheritedParts[len(m.inheritedParts)-int(e.inheritance.RemainingCount)])
+	err := e.addInheritedPart(m.inheritedParts[len(m.inheritedParts)-e.CountRemainingParts()])
 	if err != nil {
 		panic("state: Build: " + err.Error())
 	}
