@@ -38,8 +38,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - From reading: a principal's backoff also delays its urgent copies. A snapshot start writes a whole snapshot before the member votes.
 - When the membership changed in an overload, a client with a backlog returned nothing for 2 to 4 s, and its timeouts advised a current `council.json`.
 - With three of four members convicted, in a build without the fence, the view changed every 10 to 20 ms.
-- The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
-- `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.
 - One member's lasting refusal may end the pacing of a shed call.
 - A thousand light clients that were short of CPU spent a fifth of it on membership polls during `ten-leaders-mute`, and waited 20 s. Such polls may sustain themselves.
 - Small councils on 2 or 3 cores took 13 to 17 s to drain a backlog, or did not recover, when 15 to 50% of the calls came from new clients. Without new clients they took 0.1 s.

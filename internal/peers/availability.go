@@ -9,6 +9,9 @@ import (
 // A member is slow once its round trips or its two WAL writes have taken slowMargin more than usual for ProvenPeriod.
 const slowMargin = 20 * time.Millisecond
 
+// routeChangeDuration is the time after which longer round trips become the usual ones, if a quorum has been slow.
+const routeChangeDuration = 5 * time.Minute
+
 // Availability returns what this member's heartbeats say about its fitness to lead.
 func (t *Tracker) Availability() wire.Availability { return t.availability }
 
@@ -20,6 +23,22 @@ func (t *Tracker) HasCPUShortage() bool {
 	return t.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool {
 		return heartbeat.ProcessingDelay > 2*heartbeat.WriteDelay+slowMargin
 	})
+}
+
+// resetUsualRoundTrips accepts a lasting change of the whole network, after which no member would offer to lead. One slow site stays slow.
+// The members do so at different times, so an earlier quorum of slow members counts too.
+func (t *Tracker) resetUsualRoundTrips() {
+	if t.availability != wire.AvailabilitySlow {
+		return
+	}
+	if t.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.Availability == wire.AvailabilitySlow })+1 >= t.core.Membership().QuorumSize() {
+		t.commonSlownessAt = t.now
+	}
+	for peer := range t.LivePeers {
+		if t.now-peer.usualRoundTripAt > routeChangeDuration && t.commonSlownessAt > peer.usualRoundTripAt+routeChangeDuration/2 {
+			peer.usualRoundTrip = MaxDelay // the next samples lower it
+		}
+	}
 }
 
 // updateAvailability decides whether this member is slow. It takes a quorum's round trips or

@@ -84,3 +84,32 @@ func TestRoundTripsUnderRetiredKeysMakeNoMemberSlow(t *testing.T) {
 	h.runFor(2 * ProvenPeriod)
 	require.Equal(t, "Availability", h.Availability(), wire.AvailabilityAvailable)
 }
+
+func TestLastingChangeOfTheWholeNetworkBecomesUsual(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowPeerCount int
+		// slowDuration is for how long those peers report that they are slow.
+		slowDuration time.Duration
+		expected     wire.Availability
+	}{
+		"a quorum is slow":            {4, routeChangeDuration, wire.AvailabilityAvailable},
+		"the others accept it sooner": {4, routeChangeDuration - time.Minute, wire.AvailabilityAvailable},
+		"a quorum was briefly slow":   {4, time.Minute, wire.AvailabilitySlow},
+		"fewer are slow":              {3, routeChangeDuration, wire.AvailabilitySlow},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.RoundTrip += 2 * slowMargin })
+			h.fakePeers.Edit(test.slowPeerCount, func(peer *fakepeers.Peer) { peer.Availability = wire.AvailabilitySlow })
+			h.runFor(test.slowDuration - time.Second)
+			require.Equal(t, "Availability before routeChangeDuration", h.Availability(), wire.AvailabilitySlow)
+			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.Availability = wire.AvailabilityAvailable })
+			h.runFor(routeChangeDuration - test.slowDuration + 2*time.Second)
+			require.Equal(t, "Availability", h.Availability(), test.expected)
+
+			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.RoundTrip += 2 * slowMargin })
+			h.runFor(2 * ProvenPeriod)
+			require.Equal(t, "Availability after a further rise", h.Availability(), wire.AvailabilitySlow)
+		})
+	}
+}

@@ -42,7 +42,7 @@ type Peer struct {
 	minRoundTrip time.Duration
 	// excessRoundTrip is the moving average of what the samples exceed minRoundTrip by.
 	excessRoundTrip time.Duration
-	// usualRoundTrip drifts up by only 4 ms an hour. usualRoundTripAt is the last sample within slowMargin of it.
+	// usualRoundTrip drifts up by only 4 ms an hour, unless Tracker.resetUsualRoundTrips raises it. usualRoundTripAt is the last sample within slowMargin of it.
 	usualRoundTrip, usualRoundTripAt time.Duration
 	// transportKey is the peer's in the membership. hasBaseline reports that minRoundTrip and usualRoundTrip
 	// began under it: a retired key may have leaked, and the holder of a new one may be at another distance.

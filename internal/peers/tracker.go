@@ -40,6 +40,8 @@ type Tracker struct {
 	availability wire.Availability
 	// usualWriteAt is when this member's disk was last about as fast as a quorum's.
 	usualWriteAt time.Duration
+	// commonSlownessAt is when a quorum, including this member, was last slow, or 0.
+	commonSlownessAt time.Duration
 
 	// busyAt is when the member last had work, and busyLogSize the size of its log then.
 	busyAt      time.Duration
@@ -60,5 +62,6 @@ func (t *Tracker) Tick() {
 	t.processing.expireSamples(t.now)
 	t.UpdateMeasurements()
 	t.updateResponseDelay()
+	t.resetUsualRoundTrips()
 	t.updateAvailability()
 }

@@ -6,6 +6,7 @@ A model that tested recorded runs found it: the case `test/cases/record/retired_
 A member that had missed a rotation took heartbeats with the height 2^40 under the retired keys. Peers that lost a reported height had the same effect.
 
 **Fix.** The sample falls to what f + 1 live peers report now. That needs no knowledge of epochs or keys, so it covers both causes.
+It also covers a lost height that cannot commit again because some honest members are alone in a later view. While f + 1 live peers report a height, an honest one has its commit QC, which a member accepts from any view.
 
 **The same mistake elsewhere.**
 
