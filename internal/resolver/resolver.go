@@ -80,7 +80,9 @@ func (d *dialer) dialTCP(ctx context.Context, address string) (net.Conn, error) 
 	if trace.DNSDone != nil {
 		trace.DNSDone(httptrace.DNSDoneInfo{})
 	}
-	return d.dialFirstReachable(ctx, addresses, port)
+	return DialStaggered(ctx, len(addresses), fallbackDelay, func(ctx context.Context, index int) (net.Conn, error) {
+		return d.dialAddress(ctx, "tcp", net.JoinHostPort(addresses[index], port))
+	})
 }
 
 func (d *dialer) resolveHost(ctx context.Context, name string) ([]string, error) {
@@ -138,9 +140,9 @@ func (d *dialer) runLookup(h *host, name string) {
 	h.lookupDone, h.err = nil, err
 }
 
-// dialFirstReachable returns the first connection, or else the first error. It
-// starts the next dial after each failure, and after each fallbackDelay.
-func (d *dialer) dialFirstReachable(ctx context.Context, addresses []string, port string) (net.Conn, error) {
+// DialStaggered calls dial with the indexes below count, and returns the first connection, or else the first error.
+// It starts the next call after each failure, and after each delay.
+func DialStaggered(ctx context.Context, count int, delay time.Duration, dial func(ctx context.Context, index int) (net.Conn, error)) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -150,12 +152,12 @@ func (d *dialer) dialFirstReachable(ctx context.Context, addresses []string, por
 	results, returned := make(chan result), make(chan struct{})
 	defer close(returned)
 	var firstErr error
-	for nextIndex, failedCount := 0, 0; failedCount < len(addresses); {
-		if nextIndex < len(addresses) {
-			address := net.JoinHostPort(addresses[nextIndex], port)
+	for nextIndex, failedCount := 0, 0; failedCount < count; {
+		if nextIndex < count {
+			index := nextIndex
 			nextIndex++
 			go func() {
-				conn, err := d.dialAddress(ctx, "tcp", address)
+				conn, err := dial(ctx, index)
 				select {
 				case results <- result{conn, err}:
 				case <-returned:
@@ -171,7 +173,7 @@ func (d *dialer) dialFirstReachable(ctx context.Context, addresses []string, por
 				return next.conn, nil
 			}
 			firstErr, failedCount = cmp.Or(firstErr, next.err), failedCount+1
-		case <-time.After(fallbackDelay):
+		case <-time.After(delay):
 		}
 	}
 	return nil, firstErr

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -21,9 +22,11 @@ const (
 	streamProtocol = "bulwark-stream/1"
 	offerProtocol  = "bulwark-offer/1"
 
-	// dialTimeout is short, so that a lost SYN does not delay the recovery from a partition.
-	dialTimeout = 2 * time.Second
-	helloSize   = 16
+	// An unanswered dial is repeated after dialInterval, so that a lost SYN does not delay the recovery from
+	// a partition. It stays open until dialTimeout, since a congested network may take longer to answer it.
+	dialInterval = 2 * time.Second
+	dialTimeout  = 2 * dialInterval
+	helloSize    = 16
 )
 
 var errNoLocalKey = errors.New("the membership names no transport key of this member's keyring")
@@ -143,9 +146,7 @@ func (t *Transport) dialMember(ctx context.Context, getMember func() certificate
 	case !ok:
 		return nil, errNoLocalKey
 	}
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := t.config.Dial(dialContext, member)
+	conn, err := t.dialSocket(ctx, getMember)
 	if err != nil {
 		return nil, fmt.Errorf("dial member %d: %w", member.ID, err)
 	}
@@ -168,6 +169,22 @@ func (t *Transport) dialMember(ctx context.Context, getMember func() certificate
 		return nil, fmt.Errorf("handshake with member %d: %w", member.ID, err)
 	}
 	return s, nil
+}
+
+// dialSocket returns the first result of up to two overlapping dials.
+func (t *Transport) dialSocket(ctx context.Context, getMember func() certificate.Member) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return resolver.DialStaggered(ctx, int(dialTimeout/dialInterval), dialInterval, func(ctx context.Context, _ int) (net.Conn, error) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		conn, err := t.config.Dial(ctx, getMember())
+		if err != nil {
+			cancel() // the caller paces the dials after a refusal
+		}
+		return conn, err
+	})
 }
 
 // acceptSession authenticates an inbound connection. The socket is left with the handshake's deadline.

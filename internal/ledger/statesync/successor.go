@@ -10,7 +10,8 @@ import (
 )
 
 // successorResponseTimeout does not adapt to a slow network, and so is longer than defaultResponseTimeout.
-const successorResponseTimeout = 2 * time.Second
+// It exceeds every round trip at which a relayed cut is timely, which is clock.MaxSkew.
+const successorResponseTimeout = 3500 * time.Millisecond
 
 // PeerStatus is a peer's answer to FetchSuccessor.
 type PeerStatus struct {

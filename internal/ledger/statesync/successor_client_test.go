@@ -69,19 +69,21 @@ func TestSuccessorClientKeepsOnlyASlowPeersStream(t *testing.T) {
 	}
 }
 
-// After a stall a member accepts no block until this request succeeds.
-func TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds(t *testing.T) {
+// fetchOverRoundTrip returns the error of a first request. After a stall a member accepts no block until such a request succeeds.
+func fetchOverRoundTrip(t *testing.T, roundTrip time.Duration) (err error) {
 	council := chaintest.New(t, 4).Council
 	virtualtime.Test(t, func(t *testing.T) {
-		var client SuccessorClient
-		remote := &distantPeer{roundTrip: 2100 * time.Millisecond}
-		var err error
-		for range 5 {
-			if _, err = client.FetchSuccessor(t.Context(), remote.openStream, 1, council); err == nil {
-				break
-			}
-		}
+		_, err = new(SuccessorClient).FetchSuccessor(t.Context(), (&distantPeer{roundTrip: roundTrip}).openStream, 1, council)
 		time.Sleep(2 * maxIdleDuration) // ends the peer's goroutines
-		require.ExpectFailure(t, "timeout", err)
 	})
+	return err
+}
+
+func TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds(t *testing.T) {
+	require.NoError(t, fetchOverRoundTrip(t, 2100*time.Millisecond))
+	require.NoError(t, fetchOverRoundTrip(t, 3*time.Second))
+}
+
+func TestSuccessorClientGetsAnAnswerOverRoundTripsOfFourSeconds(t *testing.T) {
+	require.ExpectFailure(t, "timeout", fetchOverRoundTrip(t, 4*time.Second))
 }

@@ -10,6 +10,24 @@ Each poll opened new streams, and so took three round trips. The member then acc
 **Fix.** `statesync.SuccessorClient` keeps a peer's stream for the next poll if its answer took 500 ms or more, for 3 s and only under the same membership. A poll then takes one round trip, and the confirmations overlap.
 A longer lifetime would also have ended the halt, but it is the time for which leaked keys can be accepted. A fast network opens and closes its streams as before.
 
-With that pause, 30 calls got no answer in 60 s before the fix, and none after it. At round trips of 1.8 s every call is answered too. From 2 s on, a poll's answer exceeds its timeout, and the member logs that it cannot confirm the membership.
+With that pause, 30 calls got no answer in 60 s before the fix, and none after it. At round trips of 1.8 s every call is answered too.
 
-**Test.** `TestSuccessorClientKeepsOnlyASlowPeersStream`. For the round trips over 2 s, `TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds` is an expected failure.
+**Test.** `TestSuccessorClientKeepsOnlyASlowPeersStream`.
+
+## Round trips over 2 s
+
+Two fixed timeouts of 2 s remained: that of a poll's answer, and that of a TCP dial, with which no stream or connection could open at all.
+The first is now 3.5 s. The second is short so that a lost SYN does not delay the recovery from a partition, so a dial is still repeated after 2 s, but the first one stays open for 4 s.
+As a cost, a poll turns to a silent peer's API after 4 s instead of 2.
+
+These are single runs of `bulwark-lab run --wan` with four sites of one member, one request a second, and a pause of all members for 7 s.
+
+| Round trip | Calls answered | Longest wait |
+|---|---|---|
+| 2.2 s | 46 of 46 | 21.7 s |
+| 2.8 s | 46 of 46 | 27.3 s |
+| 3.4 s | The council does not start, since a first poll takes three round trips and has 10 s. | |
+
+Still longer timeouts would gain little. A confirmation lasts for 5 s from its poll's start, and a cut must arrive within 3 s of its time, which through a relay is a round trip. Both limits protect against attacks.
+
+**Tests.** `TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds` and `TestDialOutlastsALongRoundTripAndRepeatsALostSYN`. `TestSuccessorClientGetsAnAnswerOverRoundTripsOfFourSeconds` is an expected failure.
