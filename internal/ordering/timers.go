@@ -131,7 +131,12 @@ func (o *Orderer) remindLeader() {
 		timers.remindedHeight = qc.Height
 		o.host.Send(o.core.Leader(), &wire.QC{QC: *qc})
 	}
-	o.host.Send(o.core.Leader(), &wire.CutRequest{ViewID: o.view.id, AboveHeight: o.getCutHeight(), DemandedHeight: timers.demandedHeight, Timed: timed})
+	reminder := &wire.CutRequest{ViewID: o.view.id, AboveHeight: o.getCutHeight(), DemandedHeight: timers.demandedHeight, Timed: timed}
+	// The next inherited part is always due. A request without a demand would report its cut as lost, and get 256 KiB more each time.
+	if o.config.Machine.Directory().IsLoading() {
+		reminder.DemandedHeight = max(reminder.DemandedHeight, o.core.Tip().Height+1)
+	}
+	o.host.Send(o.core.Leader(), reminder)
 }
 
 // startTimers reports whether the leader has owed a manifest for reminderDelay, and returns the highest unnamed entry of each origin.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -70,6 +72,25 @@ func TestRemindersMakeTheLeaderSendEachCutAtMostOnce(t *testing.T) {
 		h.deliver(follower, &wire.CutRequest{ViewID: h.view.id})
 		require.Equal(t, "the cuts for a follower that has seen a heartbeat", len(takeSent[*wire.Cut](h, follower)), 1)
 	}
+}
+
+// On a slow link, each copy of a large cut delays the leader's next message until more reminders arrive.
+func TestRemindersOfALoadingMemberRepeatNoCut(t *testing.T) {
+	follower := startHarness(t, 1)
+	inheritance := require.Value(follower.config.Machine.Directory().ExportInheritance())
+	entries := require.Value(state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: inheritance.Settings, Inheritance: inheritance.Link}))
+	follower.config.Machine = require.Value(state.New(chaintest.New(t, memberCount, entries...).Council, entries, state.Options{}))
+	follower.runFor(late)
+	reminders := takeSent[*wire.CutRequest](follower, 0)
+	require.Equal(t, "whether the follower has sent several reminders", len(reminders) > 2, true)
+	t.Run("leader", func(t *testing.T) {
+		leader := startHarness(t, 0)
+		require.Equal(t, "the first cuts", len(takeSent[*wire.Cut](leader, everyone)), 1)
+		for _, reminder := range reminders {
+			leader.deliver(1, reminder)
+		}
+		require.Equal(t, "the repeated cuts", len(takeSent[*wire.Cut](leader, 1)), 0)
+	})
 }
 
 func TestRemindersCarryEachCommitQCOnce(t *testing.T) {

@@ -111,7 +111,7 @@ func (s *successorCouncil) runMembers(filter func(*filteredMember, certificate.M
 	for _, id := range ids {
 		interceptor := &filteredMember{directory: require.Value(memberdir.Load(s.getMemberPath(id))), filter: filter}
 		group.Go(func() error {
-			return member.Run(ctx, member.Options{Directory: s.getMemberPath(id), Logger: slog.New(slog.DiscardHandler), Interceptor: interceptor})
+			return member.Run(ctx, member.Options{Directory: s.getMemberPath(id), Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)), Interceptor: interceptor})
 		})
 	}
 	stop = sync.OnceFunc(func() {
