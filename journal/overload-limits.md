@@ -64,7 +64,18 @@ These are twelve seeds of the load of `TestFiveTimesTheCapacityMeetsItsBoundsAtA
 | The patch, measuring also over the pool's wait | 0.81 | One | 3,432 |
 
 So the patch helps light clients, and slows the gateways' recovery. The likely cause is that shorter waits let a gateway retry for longer. In the seed that fails, the estimate was still several times too high, and one origin held 377 units of the busiest principal.
-The next step is to try the limit's extension and the early refusals without the new estimate, and to let an origin drop the requests whose calls have ended.
+
+Its parts were then run separately, with the client of `31019870`. The first two columns are the load of `TestOverloadByLightClients`, in which the API alone takes all cores.
+
+| Rules | Light clients' certificates a second | Failed calls of the next 3 s | Gateways' certificates a second, at the three seeds of the test above |
+|---|---|---|---|
+| The product's | 49 | 294 of 294 | 3,475, 3,477, 3,151 |
+| Refusals before the verification | 49 | 299 of 300 | 3,452, 3,848, 3,373 |
+| Also the limit's extension | 49 | 245 of 292 | 3,451, 3,420, 3,206 |
+| Also the new estimate, which is the patch | 49 | 246 of 292 | 3,616, 3,693, 3,200 |
+
+All four passed the gateways' test there, so no single part breaks it: it is marginal. But no part changes the light clients' goodput, which is the known issue, so none was taken.
+A fix probably needs a limit that starts without any commit, and that gives the consensus its cores before the API reads a request.
 
 ## What remains
 
