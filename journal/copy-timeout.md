@@ -101,16 +101,35 @@ After that overload the backlog caused 4.2 submissions a request for 5 s, agains
 
 ## The search
 
-`bulwark-lab search --duration 30m --seed 5151` made 4,201 runs on `8ae9d136`, in which liars could also refuse calls. Ten shrunk strategies exceeded a bound. None is traced or fixed.
+`bulwark-lab search --duration 30m --seed 5151` made 4,201 runs on `8ae9d136`, in which liars could also refuse calls. Ten shrunk strategies exceeded a bound.
 
-| Finding | Result |
-|---|---|
-| Floods of fleets and a member that withholds, beside a restart, with four members | **A request was admitted after 332 ms, and had no certificate when the run stopped after 3 s.** With 31 members the longest wait was 1.7 s. It is `testdata/open-findings/fleet-floods-beside-a-restart.json` in `internal/sim`. |
-| Four with withheld calls | Waits of 1.08 to 1.53 s against 1 s. In three, no honest member had admitted the call before 1.3 s. Before shrinking, one waited 1.86 s under a Byzantine leader. |
-| Four with a leader that stays | A p99 of 474 to 544 ms against 450, and 634 before shrinking |
-| Floods of large urgent requests and fleets, beside a restart | A correct leader of 31 was replaced. |
+| Finding | Result | Cause | Status |
+|---|---|---|---|
+| Floods of fleets and a member that withholds, beside a restart | No certificate after 3 s | [A throttle that renewed itself](bugs/api/throttle-starves-backlog.md) | Fixed; waits of 1.6 s remain |
+| Two with light clients, beside a restart of the leader | 1.27 and 1.53 s against 1 s | [A long delay was trusted for a second](bugs/api/unreported-stall-postpones-copies.md) | Fixed; other seeds still miss |
+| The same at an incident's load, after an outage of 2.2 s | 1.42 s | The outage's backlog filled four blocks, so the honest member reported an overload for 500 ms. The client then adds up to 1 s for the origin's queue. | Open. That report also keeps a thousand clients' copies out of the backlog. |
+| Floods of redemptions and obsolete rejoins under a correct leader | 1.08 s against 1 s | Commits took 470 ms, and a withheld call got its copy after 580 ms. | Open. The client's timeout aims at the promised 1.2 s. |
+| Four with a leader that stays | A p99 of 474 to 544 ms against 450, and 634 before shrinking | Not traced singly. In each the Byzantine member withholds or refuses calls, which then wait for the leader's delay twice. | Open |
+| Floods of large urgent requests and fleets, beside a restart | A correct leader of 31 was replaced. | The members complained of a manifest in no cut, 1.9 s after the restart. The leader had just reported a lag of 120 ms, and the quorum's peak delay of 60 to 80 ms extended T by at most 70 ms. | Open |
 
 The search also reported a panic, which was [the simulator's own](bugs/tests/adversary-panics-on-unknown-signer.md).
+
+## The slowest calls in the simulator
+
+These runs have 31 members, 1,000 light clients, an incident with its redemptions, ten members that withhold calls, a leader that delays its cuts by 100 ms, and floods of 30,000 requests a second. Each is one run of 3 or 4 s.
+
+| Members' CPU time | Longest wait | The slowest calls |
+|---|---|---|
+| 3 times that of the reference core | 815 ms | The liars report no delay, so they take the first round of copies. The honest members report 310 to 390 ms, where a copy takes 200. So all seven of the pool get the call at about its timeout. |
+| 4 times (`BenchmarkBattery/incident-withhold/light`) | 2,379 ms | 5.4 submissions a call. The blocks fell from 30 to 6 a second, and the reported delay passed 700 ms after 2 s. The slowest call reached an honest member after 2,236 ms, and was answered 143 ms later. |
+
+In the second run the consensus goroutine was 70 to 83% busy. Execution took 34% of the time, with about half for the floods, and the selections 26%. The two job workers were 62% busy.
+So the wait grows suddenly once the members can only just commit the incident and the floods' least shares. That fits the [final runs](#the-final-runs), in which the longest waits came with a member that had lost half of its cores, but those have no traces to confirm it.
+With seven members at 4.5 times, the longest wait was 1.23 s if the Byzantine members served their calls, and over 2.5 s if they withheld them. `TestWithheldCallsOfLightClientsMeetTheirBoundOnSlowMembers` is an expected failure.
+
+I changed no rule for this. An earlier timeout adds copies to members that have no time for them, which is what [the first version](#on-51-machines) did. A later one misses the bound under a slow leader. The remedy is a copy that costs only its own origin.
+
+`BenchmarkBattery/relays-colluders/light`, whose members all have the same speed, had a longest wait of 352 ms. So the simulator does not show the 1.9 s of real machines.
 
 ## Still open
 

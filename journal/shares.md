@@ -30,7 +30,7 @@ The estimate of the capacity took four attempts. `TestFloodingPrincipalIsLimited
 | **A moving average of those rates**, each over at least 100 ms, and at least two thirds of its peak | Within the limits |
 
 An empty token bucket at the start, and a batch only every 400 ms, trapped the busiest honest principal once a catch-up had throttled it: each refusal extended the throttle. That took the p99 of `small_on_slow_hosts` to 564 ms.
-The bucket now starts full, and only a principal that empties it waits for those batches.
+The bucket now starts full, and only a principal that empties it waits for those batches. [A backlog could still trap it](bugs/api/throttle-starves-backlog.md).
 
 A least share of 350 units a second with a tolerance of 70 units throttled the busiest honest principal at 2,300 requests a second, and `TestProgressSmallFlood` refused up to 224 honest requests. They are now 375 and 150, and the tolerance includes what the origin holds.
 

@@ -101,7 +101,11 @@ func (c *copier) visitCall(call *Call) {
 			firstRoundCount++
 		}
 		if earlier != nil {
-			notBefore = selectLaterTime(notBefore, earlier.getRepeatTime())
+			repeatAt := earlier.getRepeatTime()
+			if earlier.isShed && earlier.isFinished && !isRetry { // the member's backoff paces it, and one of its own would let newer calls take the principal's share
+				repeatAt = earlier.sentAt.Add(minRefusalBackoff)
+			}
+			notBefore = selectLaterTime(notBefore, repeatAt)
 			if earlier.claimed.Claim != ClaimNothing || !earlier.isFinished && (!c.router.isLost(earlier) || !c.isOverdue(e, earlier.sentAt.Add(maxBackoff), notBefore)) {
 				continue
 			}

@@ -100,6 +100,21 @@ func TestCallWithheldInAStallIsCopiedSoonAfterItsBacklog(t *testing.T) {
 	require.Equal(t, "attempts after the backlog", len(call.attempts), 2)
 }
 
+// The client asks only after the stall's first commit, while the stall's oldest requests still wait.
+func TestWithheldCallIsCopiedSoonAfterAnUnreportedStall(t *testing.T) {
+	for _, earlierDelayMs := range []uint32{0, 975} {
+		c := newTestClient(t, "a", "b")
+		honest := c.members[1]
+		c.ReceiveMessage(honest.stream, &bulwarkv1.LoadReport{DelayMs: earlierDelayMs}, c.now)
+		call := c.startSubmission("engineer")
+		c.now = c.now.Add(maxCopyTimeout)
+		c.ReceiveMessage(honest.stream, &bulwarkv1.LoadReport{DelayMs: 1400}, c.now)
+		honest.loadReport = &bulwarkv1.LoadReport{DelayMs: 80}
+		c.runFor(timelyLatency + 2*stepMargin)
+		require.Equal(t, "attempts after the backlog", len(call.attempts), 2)
+	}
+}
+
 // A council that is short of CPU can report a stall for as long as the load lasts.
 func TestWithheldCallIsCopiedInALastingStall(t *testing.T) {
 	c := newTestClient(t, "a", "b")

@@ -29,11 +29,14 @@ type report struct {
 	queriedAt, observedAt time.Time
 	// stallEndedAt is the arrival of the last report that ended a stall, or zero.
 	stallEndedAt time.Time
+	// delayRoseAt is the arrival of the last report whose delay exceeded the tolerance of the expected one, without an overload, or zero.
+	delayRoseAt time.Time
 }
 
 // getExpiry returns the time from which a long delay may be out of date. Just after a stall it is the stall's length, and falls with the next few commits.
+// A client that has asked only just before or after a stall sees nothing of it but a delay that has risen.
 func (p *report) getExpiry() time.Time {
-	return p.receivedAt.Add(min(max(p.receivedAt.Sub(p.stallEndedAt), timelyLatency), maxBackoff))
+	return p.receivedAt.Add(min(max(p.receivedAt.Sub(selectLaterTime(p.stallEndedAt, p.delayRoseAt)), timelyLatency), maxBackoff))
 }
 
 // isCongested reports that the member will send its next report unasked.
@@ -70,7 +73,11 @@ func (r *Router) recordReport(e *Endpoint, received *bulwarkv1.LoadReport, now t
 	if p.isStalled && !received.GetIsStalled() {
 		p.stallEndedAt = now
 	}
-	p.delay = min(time.Duration(received.GetDelayMs())*time.Millisecond, maxReportedDelay)
+	delay := min(time.Duration(received.GetDelayMs())*time.Millisecond, maxReportedDelay)
+	if delay > addTolerance(r.getExpectedDelay(e, now)) && !received.GetIsOverloaded() {
+		p.delayRoseAt = now
+	}
+	p.delay = delay
 	if lag := min(time.Duration(received.GetLagMs())*time.Millisecond, maxReportedDelay); lag != p.lag {
 		p.lag, r.rankedAt = lag, time.Time{}
 	}

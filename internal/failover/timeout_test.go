@@ -104,6 +104,19 @@ func TestRefusedCallReturnsToItsMemberAfterABackoff(t *testing.T) {
 	require.Equal(t, "submissions after the second backoff", honest.submissionCount, 3)
 }
 
+// The principal's share admits a few calls at a time, so a call that newer ones overtake can be refused without end.
+func TestRefusedCallWaitsOnlyForTheBackoffOfItsMember(t *testing.T) {
+	c := newTestClient(t, "a", "b")
+	honest := c.members[1]
+	oldest := c.startSubmission("engineer")
+	for honest.submissionCount < 4 {
+		c.runWithRefusals(time.Millisecond, c.members[1:], 0)
+	}
+	clear(oldest.attempts[1].endpoint.backoffs) // as after the success of another call
+	c.runFor(minRefusalBackoff + 2*stepMargin)
+	require.Equal(t, "submissions at the member", honest.submissionCount, 5)
+}
+
 func TestRefusalDelaysNoCallOfTheNextSeconds(t *testing.T) {
 	c, honest := newPoolClient(t)
 	refused := c.startSubmission("engineer")

@@ -60,12 +60,19 @@ func (p *Pool) throttle(now time.Duration, author *principal) {
 
 // updateAllowance scales what this origin has lately had committed by the ratio of the principal's share to its total rate.
 // So the origins divide the share in proportion to their use, however many there are.
-func (p *principal) updateAllowance(now, elapsed time.Duration, shareRate float64) {
+func (p *principal) updateAllowance(now, elapsed time.Duration, shareRate float64, debt int) {
 	p.refill(now)
 	p.committed.finishPeriod(elapsed)
 	p.committedHere.finishPeriod(elapsed)
+	// A throttled principal may get shareBurst ahead of its share, like any other. Its client leaves a part of the share
+	// unused after each refusal, so the backlog of one that sends almost its share would otherwise never drain.
+	catchUpRate := shareRate + max(state.MinPrincipalRate-float64(debt)/shareBurst.Seconds(), 0)
 	// After a failover the principal has no use here yet, so one far below its share also gets what it leaves of half of that.
-	p.allowedRate = max(p.committedHere.rate*shareRate/max(p.committed.rate, 1), shareRate/2-p.committed.rate)
+	failoverRate := catchUpRate / 2
+	if p.overdueSize > 0 { // it has no debt only because the blocks pass over it
+		failoverRate = shareRate / 2
+	}
+	p.allowedRate = max(p.committedHere.rate*catchUpRate/max(p.committed.rate, 1), failoverRate-p.committed.rate)
 }
 
 // getWindow returns what the principal may have in batches, by its recent rate. A leader can make commits slow, so stall extends that for a light principal.

@@ -126,9 +126,9 @@ func (p *Pool) updateShares(now time.Duration) {
 		}
 	}
 	for name, author := range p.principals {
-		author.updateAllowance(now, elapsed, shareRate)
-		// A principal that the blocks cannot give much more than its share has little debt, but a queue. Other origins hold more of that.
 		debt := meter.debts[name]
+		author.updateAllowance(now, elapsed, shareRate, debt)
+		// A principal that the blocks cannot give much more than its share has little debt, but a queue. Other origins hold more of that.
 		if (debt > 0 || author.overdueSize > 0) && debt+2*author.charge > maxDebt && now < meter.activeUntil {
 			p.throttle(now, author)
 		}

@@ -140,6 +140,30 @@ func TestThrottledPrincipalWithinItsShareIsNeitherRefusedNorDelayed(t *testing.T
 	require.Equal(t, "the principal is still throttled", h.principals["eng-0"].isThrottled(h.now), false)
 }
 
+// The principal sends 300 units a second, a third of them here. Its client holds a backlog, and sends all of it in every fourth period.
+func TestBacklogOfAThrottledPrincipalWithinItsShareDrains(t *testing.T) {
+	const periodCount, backoffPeriodCount = 10, 4
+	h := newHarness(t)
+	h.measureRates(traffic{offeredCounts: []int{periodCount}, originCount: 3}, true)
+	h.throttle(h.now, h.principals["eng-0"])
+	h.principals["eng-0"].credit = 0
+	backlogCount := 100
+	for period := range 5 * backoffPeriodCount {
+		backlogCount += periodCount
+		h.MarkCongested(slowLatency)
+		h.shares.targetRate = 0 // floods use up the budget
+		for range 2 * periodCount {
+			h.chargeShare(&state.Ordered{Principal: "eng-0", Cost: 1}, false)
+		}
+		offeredCount := 0
+		if period%backoffPeriodCount == backoffPeriodCount-1 {
+			offeredCount = backlogCount
+		}
+		backlogCount -= h.runPeriod(traffic{offeredCounts: []int{offeredCount}, originCount: 1})[0]
+	}
+	require.Equal(t, "the backlog", backlogCount, 0)
+}
+
 func TestQueueThatTheBlocksDoNotDrainIsShed(t *testing.T) {
 	h := newHarness(t)
 	h.commit()

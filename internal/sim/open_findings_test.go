@@ -13,9 +13,10 @@ func TestFindingsOfTheSearchMeetTheirBounds(t *testing.T) {
 	}
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"withheld-calls-beside-forged-inline-requests": {ClassUnreplacedLeader, "the bound is 450ms"},
-		"fleet-floods-beside-a-restart":                {ClassCorrectLeader, "had no certificate after"},
-		"large-requests-on-slow-hosts":                 {ClassStability, "the correct leader"},
+		"withheld-calls-beside-forged-inline-requests":  {ClassUnreplacedLeader, "the bound is 450ms"},
+		"fleet-floods-beside-a-restart":                 {ClassCorrectLeader, "waited"},
+		"withheld-calls-beside-a-restart-of-the-leader": {ClassCorrectLeader, "waited"},
+		"large-requests-on-slow-hosts":                  {ClassStability, "the correct leader"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

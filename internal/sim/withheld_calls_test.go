@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // The leader delays every request by about 250 ms and stays, so that a withheld call has time for few rounds of copies.
@@ -38,4 +40,14 @@ func TestEveryCallOfAnIncidentIsAnsweredBesideLiarsAndFloods(t *testing.T) {
 			})
 		})
 	}
+}
+
+// These members can just commit the incident and the floods, so the copies of the withheld calls build a backlog.
+func TestWithheldCallsOfLightClientsMeetTheirBoundOnSlowMembers(t *testing.T) {
+	strategy := makeIncident("even", true, Tactic{Action: "delay", Messages: []string{"Cut"}, DelayMs: 100, From: "leader"}, makeFlood(1000, 0, 3)[0])
+	strategy.DurationMs, strategy.Stress = 2000, &Stress{CPUPercent: 450, MemberCores: 4, TimeoutMs: 10_000}
+	c := startStressCase(t, *strategy)
+	c.runFor(c.loadEndsAt + oneLeaderBound - c.now)
+	longest := c.summarizeWaits("during the floods", filter(c.load.calls, func(sent *call) bool { return c.isDuringLoad(sent.sentAt) })).longest
+	require.ExpectFailure(t, "the longest wait is", checkAtMost("the longest wait", longest, oneLeaderBound))
 }

@@ -11,6 +11,7 @@ The client trusted a long delay for a second before it asked again, and so copie
 
 **Remainder.** A call that is withheld at the start of a long stall still waits for the stall and then for its copy. That is the known issue of [a call that waits for the council's delay twice](../../withheld-calls.md).
 With the timeout for copies, `withheld-calls-beside-a-restart-and-a-bad-leader` still missed its bound at 3 of 28 other seeds and rates, by up to 63 ms. That is too rare for an expected failure.
+The rule also missed [a stall that the client had not been told of](unreported-stall-postpones-copies.md).
 
 **Test.** `TestCallWithheldInAStallIsCopiedSoonAfterItsBacklog`.
 
