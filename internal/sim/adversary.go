@@ -156,8 +156,7 @@ func (a *adversary) observeMessage(from *node, message wire.Message) {
 	for _, statement := range listStatements(message) {
 		switch {
 		case statement.Kind == certificate.KindViewChange:
-			isMember := slices.ContainsFunc(a.sim.nodes, func(candidate *node) bool { return candidate.id == statement.Signer }) // a mutation can name any signer
-			if isMember && a.sim.findNode(statement.Signer).isHonest() && !slices.Contains(getLast(a.viewChanges, 128), statement) {
+			if a.sim.isHonestID(statement.Signer) && !slices.Contains(getLast(a.viewChanges, 128), statement) {
 				a.viewChanges = append(a.viewChanges, statement)
 			}
 		case statement.Kind <= certificate.KindCommit && len(a.sim.checker.honestSignatures[statement.Statement]) > 0:

@@ -22,6 +22,11 @@ func (s *simulation) findNode(id certificate.MemberID) *node {
 	return s.nodes[slices.IndexFunc(s.nodes, func(candidate *node) bool { return candidate.id == id })]
 }
 
+// isHonestID accepts any id, since a tactic can put that of a non-member in a message.
+func (s *simulation) isHonestID(id certificate.MemberID) bool {
+	return slices.ContainsFunc(s.nodes, func(candidate *node) bool { return candidate.id == id }) && s.findNode(id).isHonest()
+}
+
 // listNodes returns one node for each member of membership.
 func (s *simulation) listNodes(membership *certificate.Membership) (nodes []*node) {
 	for _, member := range membership.Members() {

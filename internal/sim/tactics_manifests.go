@@ -86,8 +86,7 @@ func (r *livenessRun) misleadOrigin(t *Tactic, from *node, message wire.Message,
 		return false
 	}
 	index := slices.IndexFunc(cut.Inline, func(group wire.InlineGroup) bool {
-		origin := r.findNode(group.Origin)
-		return origin != nil && origin.isHonest() && r.isInSet(t.To, origin)
+		return r.isHonestID(group.Origin) && r.isInSet(t.To, r.findNode(group.Origin))
 	})
 	if index < 0 {
 		return false
