@@ -161,8 +161,8 @@ func (d *Directory) authenticateInput(input *Input) error {
 		if err := d.checkInputNames(input); err != nil {
 			return err
 		}
-		if d.Rules() < certificate.Rules6 && input.request.Assertion.NeedsRules6() {
-			return fmt.Errorf("the client data of this browser or passkey provider needs rules version %d, and the council uses version %d", certificate.Rules6, d.Rules())
+		if err := d.checkClientData(&input.request); err != nil {
+			return err
 		}
 		if err := d.verifyRequestSignature(key.PublicKey, input); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -25,4 +26,22 @@ func TestClientDataInAnotherSerializationNeedsRules6(t *testing.T) {
 
 	h.switchToRules(certificate.Rules6)
 	h.submitInput(h.signWithAuthenticator(passkey, "ann", newAction("open", gate)), certificate.ReasonReviewRequired)
+}
+
+func TestRequestThatWasRefusedForItsClientDataStaysRefusedAfterTheSwitch(t *testing.T) {
+	t.Parallel()
+	passkey := newPasskey("ann", northPortal)
+	h := newHarnessWithRules(t, certificate.Rules5, setPolicy(signingKeyPolicy))
+	h.applyChanges(addAuthenticators("ann", passkey))
+	standard := h.signWithAuthenticator(passkey, "ann", newAction("open", gate))
+	passkey.ClientDataFormat = strings.ReplaceAll(passkey.ClientDataFormat, "/", `\/`)
+	refused := h.signWithAuthenticator(passkey, "ann", newAction("open", gate))
+	h.advanceToRefusalTime(refused, ErrUnsupportedClientData)
+
+	h.switchToRules(certificate.Rules6)
+	if _, err := h.leader.Check(refused, h.now()); !errors.Is(err, ErrIDBeforeActivation) {
+		t.Errorf("Check returned %v, expected %v", err, ErrIDBeforeActivation)
+	}
+	require.Equal(t, "the number of entries of the refused request", len(h.commit(blockInterval, refused)), 0)
+	h.submitInput(standard, certificate.ReasonReviewRequired)
 }

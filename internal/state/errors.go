@@ -27,6 +27,8 @@ var (
 	ErrStaleCertificate = errors.New("the approval needs a certificate from the current membership")
 	// ErrBadEvidence means that evidence does not convict a member.
 	ErrBadEvidence = errors.New("invalid evidence")
+	// ErrUnsupportedClientData means that a passkey's request needs the switch to Rules6.
+	ErrUnsupportedClientData = errors.New("the client data of this browser or passkey provider needs rules version 6")
 	// ErrUnknownMemberKey means that evidence accuses a key that its member has never had. It also matches ErrBadEvidence.
 	ErrUnknownMemberKey = fmt.Errorf("%w: unknown member key", ErrBadEvidence)
 	// ErrObsolete means that evidence, a rejoin or a readiness does not apply to the current state.

@@ -18,6 +18,9 @@ const ActivationTolerance = certificate.ActivationTolerance
 var keyActivationSection = newTableSection("key_activations", func(d *Directory) *table[certificate.Timestamp] { return &d.keyActivations },
 	writeTimestamp, readTimestamp)
 
+// clientDataRowKey has the time of the switch to Rules6, which activates the passkeys that checkClientData refuses.
+const clientDataRowKey = " client-data"
+
 // makeMemberKeyRowKey differs from every result of makeKeyRowKey, since no principal's name is empty.
 func makeMemberKeyRowKey(key certificate.PublicKey) string { return " " + string(key[:]) }
 
@@ -64,6 +67,10 @@ func (d *Directory) checkActivations(input *Input) error {
 		found, _ = d.keyActivations.get(makeMemberKeyRowKey(input.evidence.Key), d.time)
 		activation = max(activation, found.value)
 	}
+	if request.Assertion.NeedsRules6() {
+		found, _ = d.keyActivations.get(clientDataRowKey, d.time)
+		activation = max(activation, found.value)
+	}
 	if activation <= latestActivation {
 		return nil
 	}
@@ -76,10 +83,17 @@ func (d *Directory) CheckIDActivation(request *certificate.Request) error {
 	return d.checkActivations(&Input{request: *request})
 }
 
-// CheckKeys returns ErrUnknownPrincipal, ErrInactiveKey or ErrUnknownMemberKey if a member must
-// not admit the request in input for a key that it names. It verifies no signature.
+// CheckKeys returns ErrUnknownPrincipal, ErrInactiveKey, ErrUnknownMemberKey or ErrUnsupportedClientData if
+// a member must not admit the request in input for a key that it names. It verifies no signature.
 func (d *Directory) CheckKeys(input *Input) error {
-	return cmp.Or(d.CheckSigningKey(&input.request), d.checkAccusedKey(input.evidence))
+	return cmp.Or(d.CheckSigningKey(&input.request), d.checkClientData(&input.request), d.checkAccusedKey(input.evidence))
+}
+
+func (d *Directory) checkClientData(request *certificate.Request) error {
+	if d.Rules() < certificate.Rules6 && request.Assertion.NeedsRules6() {
+		return fmt.Errorf("%w, and the council uses version %d", ErrUnsupportedClientData, d.Rules())
+	}
+	return nil
 }
 
 // GetRefusalTime returns the log time from which an error of CheckKeys for request is

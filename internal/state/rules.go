@@ -111,6 +111,7 @@ func (e *executor) switchRulesIfDue() {
 	if e.Rules() == certificate.Rules6 {
 		e.applyTransitions() // a machine that restores this state evaluates the grants under Rules6
 		e.markChecksOutdated()
+		e.recordActivation(clientDataRowKey)
 		e.recordUncountedUses()
 	}
 	if e.Rules() == certificate.Rules5 {

@@ -14,9 +14,10 @@ import (
 // maxRefusalDelay bounds the wait for the log time at which the refusal of a key is final.
 const maxRefusalDelay = state.ActivationTolerance + prover.MaxCommitAge
 
-// isKeyError reports whether governance could end the cause of err, by adding or resuming a key.
+// isKeyError reports whether the cause of err ends if a key is added or resumed, or with the switch of the rules that accepts its signatures.
 func isKeyError(err error) bool {
-	return errors.Is(err, state.ErrUnknownPrincipal) || errors.Is(err, state.ErrInactiveKey) || errors.Is(err, state.ErrUnknownMemberKey)
+	return errors.Is(err, state.ErrUnknownPrincipal) || errors.Is(err, state.ErrInactiveKey) || errors.Is(err, state.ErrUnknownMemberKey) ||
+		errors.Is(err, state.ErrUnsupportedClientData)
 }
 
 // keyRefusal is a refusal for which isKeyError is true, and which is not known to be final.
