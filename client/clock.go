@@ -66,12 +66,32 @@ func (k *councilClock) hasStepped() bool {
 
 func (k *councilClock) markChecked() { k.checkedOrigin.Store(int64(k.readOrigin())) }
 
-func (k *councilClock) observeHeader(header *certificate.CertifiedHeader) {
+func (c *Client) observeHeader(header *certificate.CertifiedHeader) {
 	if header == nil {
-		time.AfterFunc(missingHeaderTimeout, k.confirm)
-	} else if header.Header.Time.Time().Sub(k.read()).Abs() <= clockTolerance {
-		k.confirm()
+		time.AfterFunc(missingHeaderTimeout, c.confirmClockWithoutHeader)
+	} else if header.Header.Time.Time().Sub(c.clock.read()).Abs() <= clockTolerance {
+		c.clock.confirm()
 	}
+}
+
+// confirmClockWithoutHeader ends the waits of CheckClock, so it first applies the times that their synchronization has collected.
+func (c *Client) confirmClockWithoutHeader() {
+	if isClosed(c.clock.confirmed) {
+		return
+	}
+	if reported, isAgreed := c.findReportedCouncilTime(); isAgreed {
+		c.clock.setCouncilTime(reported)
+	}
+	c.clock.confirm()
+}
+
+func (k *councilClock) setCouncilTime(councilTime time.Time) {
+	offset := councilTime.Sub(k.readLocal())
+	if offset.Abs() <= clockTolerance {
+		offset = 0
+	}
+	k.offset.Store(int64(offset))
+	k.markChecked()
 }
 
 func (k *councilClock) confirm() {
@@ -100,12 +120,7 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	offset := councilTime.Sub(c.clock.readLocal())
-	if offset.Abs() <= clockTolerance {
-		offset = 0
-	}
-	c.clock.offset.Store(int64(offset))
-	c.clock.markChecked()
+	c.clock.setCouncilTime(councilTime)
 	c.clock.confirm()
 	c.clock.synchronizedAt = time.Now()
 	return nil

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -57,6 +60,35 @@ func TestWrongClockFailsNoPlainHTTPRead(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, "status with the offset "+clockOffset.String(), response.StatusCode, http.StatusOK)
+		}
+	})
+}
+
+func TestFastClockSignsNoFutureIDDuringAHalt(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		council.IsHalted.Store(true)
+		time.Sleep(time.Minute)
+		c, offset := connectWithClockOffset(council)
+		offset.Store(int64(10 * time.Minute))
+		require.NoError(t, c.WaitReady(apitest.NewContext(t)))
+		time.Sleep(10 * time.Millisecond) // the wait for a header then ends before the synchronization does
+		require.NoError(t, c.CheckClock(apitest.NewContext(t)))
+		if lead := time.Until(c.NewRequestID().Time().Time()); lead.Abs() > time.Minute {
+			t.Errorf("the ID is %s ahead of the members' clocks", lead)
+		}
+	})
+}
+
+func TestReadThatTimesOutBeforeItsClockIsCorrectedIsNotRefused(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		council.IsHalted.Store(true)
+		time.Sleep(time.Minute)
+		c, offset := connectWithClockOffset(council)
+		offset.Store(int64(time.Hour))
+		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
+		defer cancel()
+		if _, err := c.GetKeyOwner(ctx, engineer); !errors.Is(err, client.ErrUnknownOutcome) {
+			t.Errorf("GetKeyOwner returned %v, expected an unknown outcome", err)
 		}
 	})
 }

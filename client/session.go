@@ -119,7 +119,7 @@ func (c *Client) prepareSession(signer Signer) error {
 
 // runRead is runConfirmedQuery with read authentication.
 func runRead[T any](ctx context.Context, c *Client, signer Signer, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
-	return retryWithCouncilTime(ctx, c, func() ([]T, error) {
+	values, err := retryWithCouncilTime(ctx, c, func() ([]T, error) {
 		for {
 			startedAt := certificate.TimestampOf(c.Now())
 			if err := c.prepareSession(signer); err != nil {
@@ -137,6 +137,10 @@ func runRead[T any](ctx context.Context, c *Client, signer Signer, plan queryPla
 			}
 		}
 	})
+	if hasReason(err, bulwarkv1.Reason_REASON_EXPIRED) && ctx.Err() != nil { // a corrected clock might have given a valid token
+		return nil, &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: err}
+	}
+	return values, err
 }
 
 // HTTPClient returns a client and the base URL for a member's plain HTTP

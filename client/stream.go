@@ -88,7 +88,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 		}
 		if isFirst {
 			timeout.Stop()
-			c.clock.observeHeader(header)
+			c.observeHeader(header)
 			c.markReady(s)
 		}
 		if err := c.deliverAnswers(s, header, message); err != nil {
