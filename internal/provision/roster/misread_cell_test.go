@@ -49,3 +49,14 @@ func TestPartialOrForeignDateOfAPrincipalIsRefused(t *testing.T) {
 		checkErrorText(t, text, err, "would become an attribute")
 	}
 }
+
+func TestRoleThatDiffersFromARegisteredOneOnlyInSpellingIsRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"principal,roles\nbob,Duty": `line 2: role "Duty" differs from the role "duty"`,
+		shiftHeader + "bob" + strings.Replace(laterShift, "on-call", "on_call", 1): `role "on_call" differs from the role "on-call"`,
+		"principal,roles\nbob,duty":             "",
+		"principal,roles\nbob,Duty\nchief,Duty": "", // it replaces the registered spelling
+	} {
+		checkErrorText(t, text, require.Value(readRosterText(t, text)).Check(newRegistry()), expected)
+	}
+}

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,13 +34,15 @@ func (r *Roster) Check(registry *Registry) error {
 		resourceNames.recordName(name, "the registry")
 	}
 	principals := r.applyRows(registry)
+	heldRoles := collectHeldRoles(principals)
+	registeredRoles := collectHeldRoles(registry.Principals)
 	var errs []error
 	for _, row := range r.rows {
 		names := principalNames
 		if row.change.Kind == certificate.ChangePutResource {
 			names = resourceNames
 		}
-		err := names.addRow(&row)
+		err := cmp.Or(names.addRow(&row), r.checkNewRoles(row.change.Roles, registeredRoles, heldRoles))
 		principal, exists := principals[row.change.Name]
 		switch {
 		case err != nil:

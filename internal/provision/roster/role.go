@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 )
 
 // policyRolePattern matches a role in an entity, and the list of an @reviewers annotation.
@@ -43,6 +44,36 @@ func (s roleSpellings) addRoles(roles []string) error {
 			s[foldRole(role)] = []string{role}
 		case !slices.Contains(known, role):
 			return fmt.Errorf("column %s: role %q differs from the role %q only in case or punctuation, and would be another role", rolesColumn, role, known[0])
+		}
+	}
+	return nil
+}
+
+// collectHeldRoles returns the permanent and the granted roles of those of principals that are not revoked.
+func collectHeldRoles(principals map[string]client.Principal) roleSpellings {
+	spellings := roleSpellings{}
+	for _, principal := range principals {
+		roles := slices.Clone(principal.Roles)
+		for _, grant := range principal.Grants {
+			roles = append(roles, grant.Role)
+		}
+		for _, role := range roles {
+			if principal.Status != client.PrincipalRevoked && !spellings.hasRole(role) {
+				spellings[foldRole(role)] = append(spellings[foldRole(role)], role)
+			}
+		}
+	}
+	return spellings
+}
+
+func (s roleSpellings) hasRole(role string) bool { return slices.Contains(s[foldRole(role)], role) }
+
+// checkNewRoles refuses one of roles that is neither registered nor in the policy, if another spelling of it is still held after the import.
+func (r *Roster) checkNewRoles(roles []string, registered, held roleSpellings) error {
+	for _, role := range roles {
+		others := slices.DeleteFunc(slices.Clone(held[foldRole(role)]), func(other string) bool { return other == role })
+		if len(others) > 0 && !registered.hasRole(role) && !r.policyRoles.hasRole(role) {
+			return fmt.Errorf("role %q differs from the role %q in the registry only in case or punctuation, and would be another role", role, slices.Min(others))
 		}
 	}
 	return nil

@@ -33,7 +33,8 @@ type Roster struct {
 	columns map[rowKey][]column
 	rows    []sourceRow
 	// rotaStarts has, for each principal of Rota, the earliest start of each role in the files that list that principal.
-	rotaStarts map[string]roleStarts
+	rotaStarts  map[string]roleStarts
+	policyRoles roleSpellings
 }
 
 // sourceRow is a parsed row, with its period, and the file that has it.
@@ -89,7 +90,7 @@ func Read(policyText string, paths ...string) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes)), parser.rows, parser.rotaStarts}
+	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes)), parser.rows, parser.rotaStarts, newRoleSpellings(policyText)}
 	for _, row := range parser.rows {
 		roster.columns[rowKey{row.change.Kind, row.change.Name}] = row.columns
 	}
