@@ -129,7 +129,7 @@ func (f *importFlags) rollBackRegistry(s *session, registry *roster.Registry) er
 }
 
 // mergeRota returns the changes that apply the rota to registry, each with the grants from which it was computed.
-// Unless f.endsOtherGrants, it warns of the principals who are in no rota file and keep one of its roles.
+// Unless f.endsOtherGrants, it warns of the principals whom a rota file omits, and who keep one of its roles.
 func (f *importFlags) mergeRota(s *session, registry *roster.Registry) (certificate.ChangeSet, error) {
 	current := map[string][]certificate.RoleGrant{}
 	for name, principal := range registry.Principals {
@@ -145,7 +145,11 @@ func (f *importFlags) mergeRota(s *session, registry *roster.Registry) (certific
 	}
 	changes, others, err := f.imported.MergeRota(current, certificate.TimestampOf(now.Time().Truncate(day).Add(-day)))
 	if f.endsOtherGrants {
-		changes = append(changes, others...)
+		isReplaced := map[string]bool{}
+		for _, change := range others {
+			isReplaced[change.Name] = true
+		}
+		changes = append(slices.DeleteFunc(changes, func(change certificate.Change) bool { return isReplaced[change.Name] }), others...)
 	} else if len(others) > 0 {
 		const maxNameCount = 10
 		var names []string

@@ -54,26 +54,33 @@ func (t *table) checkTitles(lines [][]byte, delimiter rune) error {
 	return nil
 }
 
-// findQuotedRow returns the name of a row that two stray quotes, such as ditto marks, have made part of the cell at columnIndex.
-func (t *table) findQuotedRow(cell string, columnIndex int, delimiter rune) (name string, isFound bool) {
-	lines := strings.Split(cell, "\n")
-	// The first line must complete its row, and the last must reach the same column.
-	if len(lines) == 1 || columnIndex+strings.Count(lines[0], string(delimiter))+1 < t.namedColumnCount ||
-		strings.Count(lines[len(lines)-1], string(delimiter)) < columnIndex {
+// findQuotedRow returns the name of a row that two stray quotes, such as ditto marks, have made part of cells[columnIndex].
+func (t *table) findQuotedRow(cells []string, columnIndex int, delimiter string) (name string, isFound bool) {
+	lines := strings.Split(cells[columnIndex], "\n")
+	nameIndex := slices.IndexFunc(t.columns, func(c column) bool { return c.name == principalColumn || c.name == resourceColumn })
+	// The first line must complete its row.
+	if len(lines) == 1 || nameIndex < 0 || nameIndex >= len(cells) || columnIndex+strings.Count(lines[0], delimiter)+1 < t.namedColumnCount {
 		return "", false
 	}
-	nameIndex := slices.IndexFunc(t.columns, func(c column) bool { return c.name == principalColumn || c.name == resourceColumn })
+	ownSegment, _, isOwnPath := strings.Cut(strings.TrimSpace(cells[nameIndex]), "/")
+	reachesColumn := strings.Count(lines[len(lines)-1], delimiter) >= columnIndex
 	for lineIndex, line := range lines {
-		fields, fieldIndex := strings.Split(line, string(delimiter)), nameIndex
+		fields, fieldIndex := strings.Split(line, delimiter), nameIndex
 		if lineIndex == 0 {
 			fieldIndex -= columnIndex
 		}
-		if fieldIndex < 0 || fieldIndex >= len(fields) {
+		if fieldIndex < 0 || fieldIndex >= len(fields) || len(fields) == 1 {
 			continue
 		}
 		name = strings.TrimSpace(fields[fieldIndex])
-		firstSegment, _, _ := strings.Cut(name, "/")
-		if t.kind == certificate.ChangePutResource && name != "" && !labelPattern.MatchString(firstSegment) || certificate.ValidateName("principal", name) == nil {
+		firstSegment, _, isPath := strings.Cut(name, "/")
+		if isOwnPath { // a line of only paths is a list
+			isList := !slices.ContainsFunc(fields, func(field string) bool { return !strings.Contains(field, "/") })
+			isFound = isPath && !isList && (firstSegment == ownSegment || reachesColumn && !labelPattern.MatchString(firstSegment))
+		} else { // prose has a space after a comma
+			isFound = reachesColumn && !strings.Contains(line, delimiter+" ") && certificate.ValidateName("principal", firstSegment) == nil
+		}
+		if isFound {
 			return name, true
 		}
 	}

@@ -19,8 +19,8 @@ func TestNewResourceThatStandsForSeveralIsRefused(t *testing.T) {
 	registry.ResourceNames = append(registry.ResourceNames, "tank/bay 1, left")
 	for name, expected := range map[string]string{
 		"breaker/clinic/*": "line 2", "breaker/*/1": "line 2", "breaker/c/[1-4]": "line 2", `breaker\north\0007`: "line 2",
-		"breaker/c/1, breaker/c/2": "line 2", "breaker/c/1;2": "line 2", "breaker/c/1 breaker/c/2": "line 2",
-		"breaker/main street/1": "", "tank/bay 1, left": "", "tank/bay 1, left/valve": "",
+		"breaker/c/1, breaker/c/2": "line 2", "breaker/c/1;2": "line 2",
+		"breaker/main breaker/2": "", "plc/Valve[3]": "", "opc/ns=2;s=Pump1": "", `account/CORP\svc`: "", "tank/bay 1, left": "", "tank/bay 1, left/valve": "",
 	} {
 		text := "resource,critical:bool\n\"" + name + "\",true"
 		checkErrorText(t, text, require.Value(readRosterText(t, text)).Check(registry), expected)
@@ -30,12 +30,17 @@ func TestNewResourceThatStandsForSeveralIsRefused(t *testing.T) {
 func TestRowBetweenStrayQuotesIsRefused(t *testing.T) {
 	const header = "resource,critical:bool,note\n"
 	for text, expected := range map[string]string{
-		header + "pump/1,true,\"\npump/2,true,\"":                             `line 2: cell 3 has line breaks, and seems to hold the row of "pump/2"`,
-		header + "pump/1,true,\"old\npump/2,true,x\npump/3,true,duct 8\"":     `the row of "pump/2"`,
-		"note,resource\n\"old,pump/1\nduct 8\",pump/2":                        `the row of "pump/1"`,
-		"principal;roles;site\nann;engineer;\"\nbob;;\"":                      `the row of "bob"`,
-		header + "pump/1,true,\"first line, long\nsecond line\"":              "",
-		"principal,roles,site\nann,\"engineer\nmanager\",\"north\nsouth, 2\"": "",
+		header + "pump/1,true,\"\npump/2,true,\"":                                      `line 2: cell 3 has line breaks, and seems to hold the row of "pump/2"`,
+		header + "pump/1,true,\"old\npump/2,true,x\npump/3,true,duct 8\"":              `the row of "pump/2"`,
+		"resource,critical:bool,site,note\npump/1,true,a,\"old\npump/2,true,12\"":      `the row of "pump/2"`,
+		"resource,address\nsite/north,\"12 Mill Road\nSpringfield, IL 62701\"":         "",
+		"resource,feeds:list\npump/1,\"pump/2,pump/3\npump/4,pump/5\"":                 "",
+		"note,resource\n\"Old, noisy.\nCall the depot.\",pump/1":                       "",
+		"principal,roles,address\nann,engineer,\"12 Mill Road\nSpringfield, IL, USA\"": "",
+		"note,resource\n\"old,pump/1\nduct 8\",pump/2":                                 `the row of "pump/1"`,
+		"principal;roles;site\nann;engineer;\"\nbob;;\"":                               `the row of "bob"`,
+		header + "pump/1,true,\"first line, long\nsecond line\"":                       "",
+		"principal,roles,site\nann,\"engineer\nmanager\",\"north\nsouth, 2\"":          "",
 	} {
 		_, err := readRosterText(t, text)
 		checkErrorText(t, text, err, expected)

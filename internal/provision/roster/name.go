@@ -13,6 +13,7 @@ import (
 var (
 	// numericNamePattern matches a name or a segment that a spreadsheet takes for a number. The group omits the leading zeros and the zero fraction.
 	numericNamePattern = regexp.MustCompile(`^0*([0-9]+)(?:\.0+)?$`)
+	wildcardPattern    = regexp.MustCompile(`[*?]|[[{]\d+(?:-|\.\.)\d+[]}]`)
 	// roundedNumberPattern matches a long number that a spreadsheet has rounded.
 	roundedNumberPattern = regexp.MustCompile(`^[0-9](?:\.[0-9]+)?E\+[0-9]{2}$`)
 )
@@ -47,11 +48,11 @@ func (s nameSpellings) recordName(name, location string) {
 	}
 }
 
-// resemblesSeveralNames reports whether the last segment of name has a mark of a pattern or a list, or starts a second path after a space.
+// resemblesSeveralNames reports whether the last segment of name has a wildcard, a range or a list, or name has backslashes in place of slashes.
 func resemblesSeveralNames(name string) bool {
-	firstSegment, _, _ := strings.Cut(name, "/")
 	lastSegment := name[strings.LastIndexByte(name, '/')+1:]
-	return strings.ContainsAny(lastSegment, `*?[{\,;|`) || strings.Contains(name, " "+firstSegment+"/") && strings.Count(name, "/") > 1
+	isList := strings.ContainsAny(lastSegment, ",;|") && !strings.Contains(lastSegment, "=") // OPC UA and LDAP separate their fields so
+	return isList || wildcardPattern.MatchString(lastSegment) || lastSegment == name && strings.Contains(name, `\`)
 }
 
 // addRow refuses a row whose name is new, and could be another spelling of a known one, or stand for several. It records any other name.

@@ -26,7 +26,7 @@ var (
 	// datePattern matches a cell that is a date, in any order of its fields, or starts with one.
 	datePattern = regexp.MustCompile(`(?i)^(?:[a-z]+,? )?(?:` +
 		`\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?(?:\d\d){1,2}|\d{8}T\d{4,6}Z?|` +
-		`(?:19|20)\d\d[-/](?:0[1-9]|1[0-2])|(?:0?[1-9]|1[0-2])/(?:19|20)\d\d|\d{4}[年년] ?\d\d?[月월].*|\d\d?\.? (?:de )?\pL{3,}\.? (?:de )?(?:19|20)\d\d|` + monthNames + `[- ]+\d\d?|` +
+		`20[2-9]\d[-/](?:0[1-9]|1[0-2])|(?:0?[1-9]|1[0-2])/20[2-9]\d|\d{4}[年년] ?\d\d?[月월].*|\d\d?\.? (?:de )?\pL{3,}\.? (?:de )?20[2-9]\d|` + monthNames + `(?: +\d\d?|-[2-9]\d)|` +
 		`\d\d?(?:st|nd|rd|th|\.)?[- ]?` + monthNames + `(?:[-, ]*(?:\d\d){1,2})?|` + monthNames + `(?: \d\d?(?:st|nd|rd|th)?,?)?[- ]\d{4})(?:$|[T, ]|[+-]\d\d:)`)
 	// boundHeaderPattern matches a header that names a bound, whatever its cells hold.
 	boundHeaderPattern = regexp.MustCompile(`expir|^starts?_?at$|^valid_?(?:from|until|to)$|^(?:start|end|leaving|leave|termination)_?(?:date|time)$`)
@@ -162,7 +162,7 @@ func (r Rota) findStarts() roleStarts {
 //
 // For each of its roles, a file replaces its principals' grants from its earliest start of that role on, so next month's rota keeps
 // the rest of this month's. Grants that ended before obsoleteAt are dropped. others are the changes that would
-// also end those roles, at the earliest start in any file, for the principals who are in none.
+// also end those roles, at the earliest start in any file, for the principals whom that file omits. Each replaces any of changes for its principal.
 func (r *Roster) MergeRota(current map[string][]certificate.RoleGrant, obsoleteAt certificate.Timestamp) (changes, others certificate.ChangeSet, err error) {
 	cutGrants := func(name string, starts roleStarts) (kept []certificate.RoleGrant, isCut bool) {
 		for _, grant := range current[name] {
@@ -179,15 +179,19 @@ func (r *Roster) MergeRota(current map[string][]certificate.RoleGrant, obsoleteA
 		}
 		return kept, isCut
 	}
+	starts := r.Rota.findStarts()
 	for name, grants := range r.Rota {
+		grants = slices.DeleteFunc(slices.Clone(grants), func(grant certificate.RoleGrant) bool { return grant.Period.HasExpired(obsoleteAt) })
 		kept, _ := cutGrants(name, r.rotaStarts[name])
-		merged := certificate.SortGrants(append(kept, slices.DeleteFunc(slices.Clone(grants), func(grant certificate.RoleGrant) bool { return grant.Period.HasExpired(obsoleteAt) })...))
+		if keptByAll, _ := cutGrants(name, starts); !slices.Equal(keptByAll, kept) {
+			others = append(others, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: certificate.SortGrants(append(keptByAll, grants...))})
+		}
+		merged := certificate.SortGrants(append(kept, grants...))
 		if len(merged) > certificate.MaxGrantCount {
 			err = errors.Join(err, fmt.Errorf("principal %q would have %d grants, and the limit is %d; import a shorter rota", name, len(merged), certificate.MaxGrantCount))
 		}
 		changes = append(changes, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: merged})
 	}
-	starts := r.Rota.findStarts()
 	for name := range current {
 		if kept, isCut := cutGrants(name, starts); isCut && r.Rota[name] == nil {
 			others = append(others, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: kept})

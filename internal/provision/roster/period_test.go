@@ -68,9 +68,10 @@ func TestRotaReplacesGrantsFromItsFirstShiftOn(t *testing.T) {
 	require.Equal(t, "changes of others", formatChanges(others), "bob: duty 20-25;")
 
 	// The earlier start of another file does not apply to ann.
-	changes, _, err = roster.NewRotaRoster(roster.Rota{"ann": {newGrant("duty", 40, 45)}}, roster.Rota{"dee": {newGrant("duty", 10, 40)}}).MergeRota(current, 8)
+	changes, others, err = roster.NewRotaRoster(roster.Rota{"ann": {newGrant("duty", 40, 45)}}, roster.Rota{"dee": {newGrant("duty", 10, 40)}}).MergeRota(current, 8)
 	require.NoError(t, err)
 	require.Equal(t, "changes of two files", formatChanges(changes), "ann: duty 10-20; duty 25-40; duty 40-45; other 40-50;dee: duty 10-40;")
+	require.Equal(t, "changes of those whom a file omits", formatChanges(others), "ann: duty 40-45; other 40-50;bob:cy: other 40-50;")
 }
 
 func TestCellThatWouldNotLimitAccessIsRefused(t *testing.T) {

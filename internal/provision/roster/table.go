@@ -171,7 +171,7 @@ func readRows(reader *csv.Reader) (*table, error) {
 			return nil, err
 		}
 		for i := range cells {
-			if name, isFound := t.findQuotedRow(cells[i], i, reader.Comma); isFound {
+			if name, isFound := t.findQuotedRow(cells, i, string(reader.Comma)); isFound {
 				line, _ := reader.FieldPos(i)
 				return nil, fmt.Errorf("line %d: cell %d has line breaks, and seems to hold the row of %.40q; remove the stray quotes, or the line breaks", line, i+1, name)
 			}

@@ -7,7 +7,9 @@ A principal's date such as `Mar-27` or `5 mars 2027` became an attribute.
 
 **Cause.** Only the first segment of a name was examined, and only the lines above the header were searched for rows.
 
-**Fix.** A name that is not registered may have no mark of a pattern or a list. A cell is refused if its first line completes its row, its last line reaches its column, and a line has a name in the name's column. More forms count as dates.
+**Fix.** A name that is not registered may have no mark of a pattern or a list. A cell is refused if its first line completes its row, and a line looks like a row with a name in the name's column. More forms count as dates.
+
+**Wrong guess.** The first version took any word for a name, and any bracket for a pattern. A model that tested it had a quoted address and `Valve[3]` refused. Two paths that only a space separates can be one name, and are accepted.
 
 **Limits.** No pattern knows every form of a date. A column with a type, such as `expires_at:int`, stays an attribute, as the manual says.
 
