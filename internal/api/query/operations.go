@@ -17,7 +17,8 @@ const (
 	// alignmentTimeout ends the wait if the changes, and with them the blocks, have stopped.
 	alignmentTimeout = 2 * alignmentInterval
 	// minAlignedChangeCount is the number of changes within a second from which a quorum seldom has equal lists at its tips.
-	minAlignedChangeCount = 4
+	// Below it, the wait costs more than it gains if a member is silent, since the client then asks the next one an interval later.
+	minAlignedChangeCount = 16
 )
 
 // ListOperations is open to every principal, since a lease or a freeze binds them all, and a dry run already names a lease's holder.
