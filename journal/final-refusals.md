@@ -12,6 +12,7 @@ The list comes from reading each error that `Machine.Check` and the API's admiss
 | Unknown principal or key | Its registration | The ID must not be over 2 s older than the key's activation, and members wait until that makes the refusal final. |
 | Suspended key, beside an active one | Its resumption | The same |
 | Evidence against a key that no member has had | A membership change | The same, with the time at which that key joined |
+| A passkey's client data that needs rules version 6 | The switch | The same, with the time of the switch |
 | Cost of an action, a review, a use or a fleet | A change of the policy, attributes, leases or reviews | A logged `policy_error` |
 | An approval's certificate with an invalid QC | Any member attaches a proof from its log | The honest member attaches it too, so the log decides. |
 | A certificate of an entry beyond the log | That entry is logged | `NOT_READY`, unless the entry's time has passed |

@@ -16,7 +16,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
 - A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.
 - Under a time lag, a command with a FIDO key was seen to need 3 or 4 touches instead of 2. A `Guard` with fewer `Options.Members` than a quorum looks up an unlogged redemption for 24 hours.
-- An import accepts a role that differs only in case or `_` from a registered one, if the policy names neither. No decision depends on it until a policy does.
 
 ## Could cause delays
 

@@ -11,6 +11,8 @@
 | Two help-desk keys enroll a key of their own for an engineer. | The engineer has lost every key, and so can sign no consent. | Accept it, delay its reviews, and notify the owner. |
 
 **Considered.** `CLOCK_BOOTTIME` separates the first pair only for a suspension by the kernel, and not for a paused virtual machine.
+A stored boot ID with the monotonic clock would measure a stop without a reboot, which is then like a paused process. That fix is possible and was not built: it covers no power cut,
+every council would have to store that reading in case its clocks are corrected while it is stopped, and a restored image of a machine has the same boot ID, so an error would keep an expired approval.
 Demanding `--ignore-problems` for every new name in a `forbid` would make that flag part of the usual command, and it also waives the checks that find real mistakes.
 
 Each has an expected failure, which the README names.
