@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/replica"
@@ -11,11 +12,24 @@ const healthLogInterval = 250 * time.Millisecond
 
 // GetHealth implements api.Backend.
 func (m *member) GetHealth() replica.Health {
-	health := m.status.Load().AssessHealth(time.Since(m.startedAt))
+	status := m.status.Load()
+	health := status.AssessHealth(time.Since(m.startedAt))
+	if health.State == replica.StateVoting && m.isUnconfirmedBesideQuorum(status) {
+		health = replica.Health{State: replica.StateSyncing, Reason: "it cannot confirm the membership, and accepts no block until then"}
+	}
+	if ids := m.ListUndialablePeers(); len(ids) > 0 && !health.IsReady() {
+		health.Reason += fmt.Sprintf("; it cannot dial the members %d", ids)
+	}
 	if retired := m.confirmation.unsupported.Load(); retired != nil && !health.IsReady() && retired.Hash() == m.ledger.Council().Membership().Hash() {
 		health.Reason = trustroot.NewUnconfirmedError(retired, true).Error()
 	}
 	return m.explainLoading(health)
+}
+
+// isUnconfirmedBesideQuorum reports whether admitMessage drops every block although enough peers are live to answer a poll.
+func (m *member) isUnconfirmedBesideQuorum(status *replica.Status) bool {
+	return m.confirmation.hasPollFailed.Load() && !m.confirmation.isYoungerThan(confirmationLifetime) &&
+		status.LivePeerCount+1 >= m.ledger.Council().Membership().QuorumSize()
 }
 
 // MeasureDiskWait implements api.Backend.

@@ -91,6 +91,7 @@ func (m *member) sleep(duration time.Duration) {
 
 // Connected implements transport.Handler.
 func (m *member) Connected(id certificate.MemberID) {
+	m.dialStates[id].connectionCount.Add(1)
 	m.confirmation.peerConnected[id].Notify()
 	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.SetConnected(now, id, true) })
 	if cosignature, found := m.checkpoints.OwnCosignature(); found {

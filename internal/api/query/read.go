@@ -175,6 +175,12 @@ func (s *Service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) 
 	for id, roundTrip := range status.RoundTrips {
 		response.RoundTripsUs[uint32(id)] = uint32(roundTrip.Microseconds())
 	}
+	for _, id := range s.backend.ListUndialablePeers() { // a link that works in one direction counts as broken
+		if _, isLive := status.RoundTrips[id]; isLive {
+			delete(response.RoundTripsUs, uint32(id))
+			response.LivePeerCount--
+		}
+	}
 	for id, epoch := range status.AbsentPeerEpochs {
 		response.AbsentPeerEpochs[uint32(id)] = epoch
 	}

@@ -19,6 +19,8 @@ import (
 // Backend supplies what only GetStatus reports.
 type Backend interface {
 	GetHealth() replica.Health
+	// ListUndialablePeers returns the live peers to which the member cannot open a connection itself.
+	ListUndialablePeers() []certificate.MemberID
 	MeasureDiskWait() time.Duration
 	ListPublicKeys() []certificate.PublicKey
 }

@@ -193,6 +193,9 @@ func (c *Council) isBusy() bool {
 // GetHealth implements api.Backend.
 func (m *Member) GetHealth() replica.Health { return replica.Health{State: m.Status().State} }
 
+// ListUndialablePeers implements api.Backend.
+func (*Member) ListUndialablePeers() []certificate.MemberID { return nil }
+
 // MeasureDiskWait implements api.Backend.
 func (*Member) MeasureDiskWait() time.Duration { return 0 }
 
