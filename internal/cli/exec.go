@@ -146,8 +146,8 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 		s.reportAbandonedRedemption(guard, err)
 		return s.explainGuardError(err)
 	}
-	err = s.runRedeemed(guard, approval, files, arguments[1:])
-	f.reportResult(s, approval, err)
+	orphanIDs, err := s.runRedeemed(guard, approval, files, arguments[1:])
+	f.reportResult(s, approval, err, orphanIDs)
 	return err
 }
 
@@ -159,10 +159,10 @@ func (s *session) explainGuardError(err error) error {
 }
 
 // runRedeemed closes the session's client before the command starts.
-func (s *session) runRedeemed(guard *enforce.Guard, approval *enforce.Approval, files []*expectedFile, commandLine []string) error {
+func (s *session) runRedeemed(guard *enforce.Guard, approval *enforce.Approval, files []*expectedFile, commandLine []string) (orphanIDs []int, _ error) {
 	if len(files) > 0 {
 		if err := s.recheckFiles(guard, approval, files); err != nil {
-			return s.explainGuardError(fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, commandLine[0], err))
+			return nil, s.explainGuardError(fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, commandLine[0], err))
 		}
 	}
 	s.client.Close()
@@ -181,18 +181,21 @@ func (s *session) recheckFiles(guard *enforce.Guard, approval *enforce.Approval,
 	return guard.CheckUnexpired(ctx, approval)
 }
 
-func runApproved(command *cobra.Command, approval *enforce.Approval, files []*expectedFile, commandLine []string) error {
+func runApproved(command *cobra.Command, approval *enforce.Approval, files []*expectedFile, commandLine []string) (orphanIDs []int, _ error) {
 	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.Env = buildApprovedEnvironment(os.Environ(), approval, files)
 	err := supervisor.Run(command.Context(), child)
+	if orphaned, ok := errors.AsType[*supervisor.OrphanError](err); ok {
+		orphanIDs = orphaned.ProcessIDs
+	}
 	if child.ProcessState == nil {
-		return fmt.Errorf("the approval was redeemed at index %d, but %s failed: %w", approval.RedemptionIndex, commandLine[0], err)
+		return nil, fmt.Errorf("the approval was redeemed at index %d, but %s failed: %w", approval.RedemptionIndex, commandLine[0], err)
 	}
 	if status, ok := child.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signaled() {
-		return &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("the approval was redeemed at index %d, and %s ran until %w", approval.RedemptionIndex, commandLine[0], err)}
+		return orphanIDs, &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("the approval was redeemed at index %d, and %s ran until %w", approval.RedemptionIndex, commandLine[0], err)}
 	}
-	return exitWithCode(child.ProcessState.ExitCode())
+	return orphanIDs, exitWithCode(child.ProcessState.ExitCode())
 }
 
 // buildApprovedEnvironment drops inherited variables with approvedPrefix, which

@@ -51,7 +51,7 @@ allows another redemption. Report nothing if the outcome is unknown.` + decision
 
 // reportResult logs the result of an action that has ended with actionErr, which alone decides the exit code. It has a
 // client of its own, so that no connection is open while the action runs. A further signal ends the report.
-func (f *execFlags) reportResult(s *session, approval *enforce.Approval, actionErr error) {
+func (f *execFlags) reportResult(s *session, approval *enforce.Approval, actionErr error, orphanIDs []int) {
 	if !approval.AwaitsResult() {
 		return
 	}
@@ -60,6 +60,11 @@ func (f *execFlags) reportResult(s *session, approval *enforce.Approval, actionE
 		result.ExitCode = exit.code
 	} else if actionErr != nil {
 		result.ExitCode = exitFailure
+	}
+	if len(orphanIDs) > 0 { // a failure would allow a further attempt beside them
+		fmt.Fprintf(s.command.ErrOrStderr(), "warning: no result is logged, because the command's processes %d still run.\n"+
+			"Once they have ended, run `bulwark result --redemption %d --exit-code CODE` with the certificate and, for a fleet, --resource.\n", orphanIDs, approval.RedemptionIndex)
+		return
 	}
 	ctx, cancel := s.newReportContext(f.timeout)
 	defer cancel()

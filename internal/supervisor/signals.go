@@ -33,7 +33,7 @@ func ListHandledSignals() []os.Signal {
 }
 
 // Run runs child unless ctx has ended or a signal comes first. The child gets each signal once,
-// and decides how to stop safely in the middle of an action.
+// and decides how to stop safely in the middle of an action. Its failure is an *OrphanError if that applies and the system is Linux.
 func Run(ctx context.Context, child *exec.Cmd) error {
 	return runForwardingSignals(ctx, child, func(start func() error) error { return start() })
 }
@@ -45,6 +45,8 @@ func runForwardingSignals(ctx context.Context, child *exec.Cmd, callStart func(s
 	defer signal.Stop(signals)
 	monitor := startGroupMonitor()
 	defer monitor.stopShell()
+	orphans := newOrphanTracker()
+	defer orphans.stopTracking()
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
@@ -74,8 +76,14 @@ func runForwardingSignals(ctx context.Context, child *exec.Cmd, callStart func(s
 			_ = child.Process.Signal(received) // it may have exited
 		}
 	}
+	orphans.startReaping(started.Process.Pid)
 	err := forwardSignals(started, signals, monitor)
 	child.Process, child.ProcessState = started.Process, started.ProcessState
+	if err != nil && (ctx.Err() != nil || child.ProcessState.ExitCode() < 0) {
+		if processIDs := orphans.waitForOrphans(); len(processIDs) > 0 {
+			return &OrphanError{processIDs, err}
+		}
+	}
 	return err
 }
 
