@@ -2,6 +2,7 @@ package enforce
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -63,24 +64,60 @@ func (r *httpReporter) reportFailure(status int) {
 	})
 }
 
-// watchResponse reports the result of an upstream server's response: a failure now, and a success at the end of the body.
+// watchResponse reports the result of an upstream server's response at the end of its body. It reads
+// ahead in a failure that allows a further attempt, whose header must not precede the logged result.
 func (r *httpReporter) watchResponse(response *http.Response) {
-	r.reportErrorStatus(response.StatusCode)
-	response.Body = &reportingBody{response.Body, r, response.StatusCode}
+	var body io.Reader = &reportingBody{body: response.Body, reporter: r, status: response.StatusCode}
+	if isKnownFailure(response.StatusCode) && r.approval.entry.Decision.Attempts > 0 {
+		body = prefetchBody(body)
+	}
+	response.Body = io.NopCloser(body) // upstreamExchange.closeConnection releases it
 }
 
 type reportingBody struct {
-	io.ReadCloser
+	body     io.Reader
 	reporter *httpReporter
 	status   int
+	// err ends every later Read, since a truncated body of net/http returns io.EOF after its first error.
+	err error
 }
 
-func (b *reportingBody) Read(data []byte) (int, error) {
-	size, err := b.ReadCloser.Read(data)
-	if err == io.EOF {
+func (b *reportingBody) Read(data []byte) (size int, _ error) {
+	if b.err == nil {
+		size, b.err = b.body.Read(data)
+	}
+	if errors.Is(b.err, io.EOF) {
+		b.reporter.reportErrorStatus(b.status)
 		b.reporter.reportSuccess(b.status)
 	}
-	return size, err
+	return size, b.err
+}
+
+// prefetchedBody is a body whose first part is read in the background.
+type prefetchedBody struct {
+	// fetched is closed once reader is set.
+	fetched chan struct{}
+	reader  io.Reader
+}
+
+// prefetchBody waits at most maxFailureDelay for the first maxEarlyResponseSize bytes of body, which must repeat its error.
+func prefetchBody(body io.Reader) io.Reader {
+	prefetched := &prefetchedBody{fetched: make(chan struct{})}
+	go func() {
+		defer close(prefetched.fetched)
+		prefix, _ := io.ReadAll(io.LimitReader(body, maxEarlyResponseSize)) // the next Read returns the error
+		prefetched.reader = io.MultiReader(bytes.NewReader(prefix), body)
+	}()
+	select {
+	case <-prefetched.fetched:
+	case <-time.After(maxFailureDelay):
+	}
+	return prefetched
+}
+
+func (b *prefetchedBody) Read(data []byte) (int, error) {
+	<-b.fetched
+	return b.reader.Read(data)
 }
 
 // statusWriter records the final status that a handler sets.
@@ -99,13 +136,24 @@ type statusWriter struct {
 // isComplete reports whether the handler has given request a whole response. One that can have seen
 // the end of w.ctx may have stopped before or during the action, whatever it had written until then.
 func (w *statusWriter) isComplete(request *http.Request) bool {
-	declaredSize, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
-	hasBody := request.Method != http.MethodHead && w.status != http.StatusNoContent && w.status != http.StatusNotModified
-	if w.hasFailed || err == nil && hasBody && w.bodySize < declaredSize {
+	declaredSize, isDeclared := w.getDeclaredSize(request)
+	if w.hasFailed || w.bodySize < declaredSize {
 		return false
 	}
 	// A caller can leave as soon as it has the last declared byte.
-	return !w.ctx.hasEnded() || w.status != 0 && (err == nil || !hasBody || !w.ctx.isObserved.Load())
+	return !w.ctx.hasEnded() || w.status != 0 && (isDeclared || !w.ctx.isObserved.Load())
+}
+
+// getDeclaredSize returns 0 if the response to request can have no body, or declares no size.
+func (w *statusWriter) getDeclaredSize(request *http.Request) (size int64, isDeclared bool) {
+	if request.Method == http.MethodHead || w.status == http.StatusNoContent || w.status == http.StatusNotModified {
+		return 0, true
+	}
+	size, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
+	if err != nil {
+		return 0, false
+	}
+	return size, true
 }
 
 func (w *statusWriter) WriteHeader(status int) {
@@ -148,7 +196,7 @@ func (r *httpReporter) serveAndReport(handler http.Handler, writer http.Response
 		return
 	}
 	status := cmp.Or(recorder.status, http.StatusOK)
-	if !recorder.isStatusLate {
+	if declaredSize, _ := recorder.getDeclaredSize(request); !recorder.isStatusLate && recorder.bodySize >= declaredSize {
 		r.reportErrorStatus(status)
 	}
 	if recorder.isComplete(request) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -127,7 +128,10 @@ func (g *Guard) FlushResults(ctx context.Context) error {
 func (g *Guard) reportQueuedResult(queued *queuedResult) {
 	defer close(queued.done)
 	err := g.retryReport(queued)
-	if err != nil {
+	// A process that shares the directory may have read the file at its start.
+	if hasCopy := queued.isRetry || g.results.store != nil; hasCopy && hasNoOpenAttempt(err) && time.Now().Before(queued.deadline) {
+		g.newResultLogger(queued).Info("the council no longer awaits a result; an earlier try or another process has probably logged it", "error", err)
+	} else if err != nil {
 		g.logResultError("cannot report a result", queued, err)
 	}
 	// Otherwise the client is closed, and the next process tries again.
@@ -143,9 +147,6 @@ func (g *Guard) reportQueuedResult(queued *queuedResult) {
 func (g *Guard) retryReport(queued *queuedResult) error {
 	for interval, hasWarned := minReportRetryInterval, false; ; queued.isRetry = true {
 		hasTimedOut, err := g.tryReport(queued)
-		if queued.isRetry && isFinalDenial(err) {
-			return fmt.Errorf("an earlier try may have been logged: %w", err)
-		}
 		if err == nil || isFinalDenial(err) || time.Now().After(queued.deadline) {
 			return err
 		}
@@ -194,10 +195,19 @@ func (g *Guard) logStoreError(queued *queuedResult, err error) {
 }
 
 func (g *Guard) logResultError(message string, queued *queuedResult, err error) {
+	g.newResultLogger(queued).Warn(message, "error", err)
+}
+
+func (g *Guard) newResultLogger(queued *queuedResult) *slog.Logger {
 	report := queued.request.Report
 	logger := g.Logger.With("redemption_index", report.RedemptionIndex)
 	if report.RedemptionIndex == 0 {
 		logger = g.Logger.With("redemption_id", queued.abandonedID)
 	}
-	logger.Warn(message, "succeeded", report.HasSucceeded, "exit_code", report.ExitCode, "error", err)
+	return logger.With("succeeded", report.HasSucceeded, "exit_code", report.ExitCode)
+}
+
+func hasNoOpenAttempt(err error) bool {
+	denial, isDenial := errors.AsType[*resultDenial](err)
+	return isDenial && denial.decision.Reason == certificate.ReasonNoOpenAttempt
 }

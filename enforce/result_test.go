@@ -53,6 +53,10 @@ func callStop(handler http.Handler, approval *client.Result, instruction string)
 
 func answerAsTold(writer http.ResponseWriter, request *http.Request) {
 	text, aborts := strings.CutSuffix(request.UserAgent(), " abort")
+	text, isShort := strings.CutSuffix(text, " short")
+	if isShort {
+		writer.Header().Set("Content-Length", "9")
+	}
 	if status, err := strconv.Atoi(text); err == nil {
 		writer.WriteHeader(status)
 		require.Value(writer.Write([]byte("part")))
@@ -79,7 +83,7 @@ func TestHTTPCallIsRepeatedOnlyAfterAKnownFailure(t *testing.T) {
 		}
 		f.checkResult(approval, "succeeded with exit code 201")
 
-		for _, instruction := range []string{"408", "499", "502", "503", "504", "520", "524", "599", "nothing abort", "200 abort"} {
+		for _, instruction := range []string{"408", "499", "502", "503", "504", "520", "524", "599", "nothing abort", "200 abort", "500 abort", "500 short"} {
 			approval = f.requestStop()
 			callStop(handler, approval, instruction)
 			f.checkResult(approval, "unreported")
