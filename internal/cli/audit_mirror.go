@@ -47,7 +47,7 @@ audit commands read the directory with --source, also while it is being updated.
 			}
 			return repeatUpdate(command, shouldFollow, mirrorFollowInterval, mirror.Update, func(result *audit.MirrorResult) error {
 				return printResult(command, result, func(output io.Writer) {
-					fmt.Fprintf(output, "%s holds %d entries with root %s, and is complete up to %s.\n", outputPath, result.EntryCount, result.Root, formatTime(result.TipTime))
+					fmt.Fprintln(output, describeMirror(outputPath, result))
 				})
 			})
 		}),
@@ -64,6 +64,14 @@ audit commands read the directory with --source, also while it is being updated.
 	command.Flags().BoolVar(&keepsIndex, "search-index", false, "also build the index with which --source answers a search by principal or resource")
 	requireFlags(command, "out")
 	return command
+}
+
+func describeMirror(path string, result *audit.MirrorResult) string {
+	contents := fmt.Sprintf("%d entries", result.EntryCount)
+	if result.RetainedFromIndex > 0 {
+		contents = fmt.Sprintf("the %d entries from index %d of a log of %s", result.EntryCount-result.RetainedFromIndex, result.RetainedFromIndex, contents)
+	}
+	return fmt.Sprintf("%s holds %s with root %s, and is complete up to %s.", path, contents, result.Root, formatTime(result.TipTime))
 }
 
 // repeatUpdate calls update once, or with shouldFollow until the command is

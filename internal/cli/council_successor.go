@@ -24,9 +24,10 @@ func newCouncilSuccessorCommand() *cobra.Command {
 		Long: `Assemble a genesis that cites the header that "member inspect" shows, and
 inherits its policy, principals and resources, and its leases, freezes and quota
 uses with their remaining durations. The successor loads those in its first blocks,
-and decides nothing until it has them all. Pending requests and approvals are not
-inherited. The successor has a new council ID: every client must be given the new
-council.json, and none follows by itself.`,
+and decides nothing until it has them all. It does not inherit pending requests,
+approvals with their further attempts, redemptions that await a result, or uses of
+break-glass that await an acknowledgment. The successor has a new council ID: every
+client must be given the new council.json, and none follows by itself.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
 			err := readStoppedMember(sourceDirectory, true, func(local *ledger.Ledger, report *tipReport) error {
@@ -49,6 +50,7 @@ council.json, and none follows by itself.`,
 				}
 				flags.options.Predecessor, flags.options.Inheritance = report.Hash, inheritance
 				printPendingProposals(command.ErrOrStderr(), local.Machine.Directory())
+				printUnacknowledgedUses(command.ErrOrStderr(), local.Machine.Directory())
 				return checkKeysAreNew(local, descriptorPaths)
 			})
 			if err != nil {
@@ -71,6 +73,15 @@ func printPendingProposals(output io.Writer, predecessor *state.Directory) {
 			fmt.Fprintf(output, "The proposal %s of %s, at index %d, is pending and is not inherited. Propose it again in the successor.\n",
 				pending.Request.ID, pending.Request.Principal, pending.Index)
 		}
+	}
+}
+
+// printUnacknowledgedUses counts the uses of break-glass that nobody can list or acknowledge in the successor.
+func printUnacknowledgedUses(output io.Writer, predecessor *state.Directory) {
+	listedCount, hasDisplacedUses := len(predecessor.ListUnacknowledged(0)), len(predecessor.ListDisplacedUses()) > 0
+	if listedCount > 0 || hasDisplacedUses {
+		fmt.Fprintf(output, "The successor inherits no unacknowledged uses of break-glass, of which the predecessor lists %d. "+
+			"Review them with `bulwark audit report --unacknowledged` on its log.\n", listedCount)
 	}
 }
 

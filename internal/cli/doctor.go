@@ -118,7 +118,7 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 		defer cancel()
 		findings = append(findings, doctor.CheckExpiries(s.client.ListExpiries(ctx, s.signer, doctor.ExpiryLeadTime))...)
 		if settings, err := s.client.GetSettings(ctx, s.signer); err == nil { // only an administrator or an auditor may read them
-			doctor.QualifyRemoval(findings, settings.Retention, time.Now())
+			doctor.QualifyRemoval(findings, council, statuses, settings.Retention, time.Now())
 		}
 	}
 	if retirement := s.client.CheckRetirement(); retirement != nil {

@@ -111,13 +111,13 @@ func CheckVerification(council *certificate.Council, statuses []client.MemberSta
 	return removal.finish("the members have verified the log for membership %d, so the disks of removed machines are no longer needed", v.sequence)
 }
 
-// QualifyRemoval replaces a passed removal check of findings with a warning while retention keeps expired entries.
+// QualifyRemoval replaces a passed removal check of findings with a warning while retention keeps expired entries, unless no machine has ever left.
 // A removed machine that had deleted less, and was down while the members verified their logs, may have the only copy of those.
-func QualifyRemoval(findings []Finding, retention client.Retention, now time.Time) {
+func QualifyRemoval(findings []Finding, council *certificate.Council, statuses []client.MemberStatus, retention client.Retention, now time.Time) {
 	isPaused := retention.DayCount == 0 || len(retention.LegalHolds) > 0 || !retention.NoticeEnd.IsZero()
 	// The extra day allows for a clock that is behind the log.
 	isRaised := retention.ExpiryTime.After(now.AddDate(0, 0, 1-int(retention.DayCount)))
-	if retention.ExpiryTime.IsZero() || !isPaused && !isRaised {
+	if retention.ExpiryTime.IsZero() || !isPaused && !isRaised || len(listRetiringMachines(council, statuses, 0)) == 0 {
 		return
 	}
 	for i, finding := range findings {

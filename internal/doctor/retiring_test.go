@@ -49,6 +49,15 @@ func TestCheckVerification(t *testing.T) {
 func TestNoDiskIsReleasedWhileExpiredEntriesAreKept(t *testing.T) {
 	now := time.Now()
 	expiryTime := now.AddDate(0, 0, -90)
+	chain := chaintest.New(t, 4, []byte("genesis"))
+	founders := chain.Council.Membership().Members()
+	chain.Seal(chain.NewMembership(1, 4))
+	var rotated []client.MemberStatus
+	for i, member := range chain.Council.Membership().Members() {
+		rotated = append(rotated, client.MemberStatus{Member: member, PublicKeys: []certificate.PublicKey{member.TransportKey, founders[i].TransportKey}})
+	}
+	replaced := slices.Clone(rotated)
+	replaced[0].PublicKeys = replaced[0].PublicKeys[:1]
 	for name, test := range map[string]struct {
 		retention client.Retention
 		expected  []string
@@ -59,7 +68,11 @@ func TestNoDiskIsReleasedWhileExpiredEntriesAreKept(t *testing.T) {
 		"a raised retention":       {client.Retention{DayCount: 2557, ExpiryTime: expiryTime}, []string{"removal warning"}},
 	} {
 		findings := []doctor.Finding{{Check: "removal", Level: doctor.LevelOK}}
-		doctor.QualifyRemoval(findings, test.retention, now)
+		doctor.QualifyRemoval(findings, chain.Council, rotated, test.retention, now)
+		if problems := listProblems(findings); len(problems) > 0 {
+			t.Errorf("%s: problems after a rotation are %q, expected none", name, problems)
+		}
+		doctor.QualifyRemoval(findings, chain.Council, replaced, test.retention, now)
 		if problems := listProblems(findings); !slices.Equal(problems, test.expected) {
 			t.Errorf("%s: problems are %q, expected %q", name, problems, test.expected)
 		}
