@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -123,7 +124,7 @@ func (b *prefetchedBody) Read(data []byte) (int, error) {
 // statusWriter records the final status that a handler sets.
 type statusWriter struct {
 	http.ResponseWriter
-	ctx    *trackedContext
+	ctx    context.Context
 	status int
 	// isStatusLate is true if ctx had ended before the status was set. An error may then be only that of a cancelled call, whose action goes on.
 	isStatusLate bool
@@ -133,7 +134,7 @@ type statusWriter struct {
 	hasFailed bool
 }
 
-// isComplete reports whether the handler has given request a whole response. One that can have seen
+// isComplete reports whether the handler has given request a whole response. One that returns after
 // the end of w.ctx may have stopped before or during the action, whatever it had written until then.
 func (w *statusWriter) isComplete(request *http.Request) bool {
 	declaredSize, isDeclared := w.getDeclaredSize(request)
@@ -141,7 +142,7 @@ func (w *statusWriter) isComplete(request *http.Request) bool {
 		return false
 	}
 	// A caller can leave as soon as it has the last declared byte.
-	return !w.ctx.hasEnded() || w.status != 0 && (isDeclared || !w.ctx.isObserved.Load())
+	return !hasContextEnded(w.ctx) || w.status != 0 && isDeclared
 }
 
 // getDeclaredSize returns 0 if the response to request can have no body, or declares no size.
@@ -156,9 +157,15 @@ func (w *statusWriter) getDeclaredSize(request *http.Request) (size int64, isDec
 	return size, true
 }
 
+// hasContextEnded also checks the deadline, which a connection's own timer can reach first.
+func hasContextEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
+}
+
 func (w *statusWriter) WriteHeader(status int) {
 	if w.status == 0 && status >= http.StatusOK {
-		w.status, w.isStatusLate = status, w.ctx.hasEnded()
+		w.status, w.isStatusLate = status, hasContextEnded(w.ctx)
 	}
 	w.ResponseWriter.WriteHeader(status)
 }
@@ -189,8 +196,7 @@ func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // serveAndReport reports nothing if handler panics or takes over the connection, and no success without a complete response.
 func (r *httpReporter) serveAndReport(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
-	ctx, request := trackCancellation(request)
-	recorder := &statusWriter{ResponseWriter: writer, ctx: ctx}
+	recorder := &statusWriter{ResponseWriter: writer, ctx: request.Context()}
 	handler.ServeHTTP(recorder, request)
 	if recorder.isHijacked {
 		return

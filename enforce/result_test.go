@@ -203,7 +203,7 @@ func TestMiddlewareReportsNoSuccessWithoutACompleteResponse(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			handler := f.guard.Middleware(func(*http.Request) (action, resource string) { return "pump.stop", "pump/east/0001" },
-				http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 					if test.declaredSize != "" {
 						writer.Header().Set("Content-Length", test.declaredSize)
 					}
@@ -212,7 +212,6 @@ func TestMiddlewareReportsNoSuccessWithoutACompleteResponse(t *testing.T) {
 					}
 					if test.callerLeaves {
 						cancel()
-						<-request.Context().Done()
 					}
 				}))
 			approval := f.requestStop()

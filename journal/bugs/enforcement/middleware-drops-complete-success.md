@@ -1,16 +1,13 @@
 # `Middleware` logged no success after a graceful shutdown had begun
 
-**Found by** a model that tested [an earlier fix](middleware-reports-cancelled-call-as-success.md).
+**Found by** a model that tested [an earlier fix](middleware-reports-cancelled-call-as-success.md). It is open.
 
-**Symptom.** The handler acted and wrote its whole response, without a `Content-Length`, after the server's base context had ended or the caller had half-closed. The log said `unreported`.
+**Symptom.** The handler acts and writes its whole response, without a `Content-Length`, after the server's base context has ended or the caller has half-closed. The log says `unreported`.
 
-**Cause.** Any ended context counted as a reason for which the handler might have stopped.
+**A failed attempt.** The handler got a context that recorded every call of `Done`, `Err` and `Deadline`, and a body that recorded failed reads. One that had seen no end counted as complete, for which an existing test had to be loosened.
+A model that tested it had a handler stop on the outer request's context, and another on `CloseNotify`. The action never ran, and the log said `succeeded`. That is worse, so it was undone, and the test restored.
 
-**Fix.** The handler's context records whether it can have shown its end: by `Done`, by an error from `Err`, by a deadline, or by a failed read of the body. If not, a handler that has set a status has run to its end.
+**Why no fix is possible.** A handler can learn of the end by a route that `Middleware` does not see. One that then stops after a part of its output, and one whose whole output is that part,
+make the same calls in the same order. The cause of the cancellation does not help either, since a handler can stop on any. Only a declared length tells them apart, and `unreported` is never false.
 
-**Open, with no possible fix.** A handler that has taken the channel of `Done` receives from it without any further call. One that then stops after a part of its output, and one whose whole output is that part,
-make the same calls in the same order. The cause of the cancellation does not help either, since a handler can stop on any. Only a declared length tells them apart, and `unreported` is the answer that is never false.
-
-**Changed test.** The handler of `TestMiddlewareReportsNoSuccessWithoutACompleteResponse` now waits on its context, as the one that showed that bug did. Its expectations are the same.
-
-**Tests.** `TestMiddlewareReportsTheSuccessOfAHandlerThatCannotHaveAborted` and `TestMiddlewareReportsNothingForAHandlerThatMayHaveAborted`. `TestMiddlewareReportsTheSuccessOfAHandlerThatWatchesItsContext` is the expected failure.
+**Test.** `TestMiddlewareReportsACompleteResponseAfterTheEndOfItsContext`, an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** A success needs a complete response: no failed write, every declared byte, and a caller that stayed until the handler returned or had all declared bytes. Anything else stays `unreported`.
 
-**Cost.** A handler that finishes after its context has ended, as in a shutdown or after a half-close, is `unreported` too unless it declares its length, or [cannot have seen that end](middleware-drops-complete-success.md).
+**Cost.** A handler that finishes after its context has ended, as in a shutdown or after a half-close, is `unreported` too unless it declares its length. It [could equally have stopped](middleware-drops-complete-success.md) on that context.
 
 **Test.** `TestMiddlewareReportsNoSuccessWithoutACompleteResponse`.
