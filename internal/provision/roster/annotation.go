@@ -64,6 +64,7 @@ func (t *table) findQuotedRow(cells []string, columnIndex int, delimiter string)
 	}
 	ownSegment, _, isOwnPath := strings.Cut(strings.TrimSpace(cells[nameIndex]), "/")
 	reachesColumn := strings.Count(lines[len(lines)-1], delimiter) >= columnIndex
+	isDitto := strings.TrimSpace(lines[0]) == "" && strings.HasSuffix(strings.TrimRight(lines[len(lines)-1], " "), delimiter)
 	for lineIndex, line := range lines {
 		fields, fieldIndex := strings.Split(line, delimiter), nameIndex
 		if lineIndex == 0 {
@@ -74,13 +75,13 @@ func (t *table) findQuotedRow(cells []string, columnIndex int, delimiter string)
 		}
 		name = strings.TrimSpace(fields[fieldIndex])
 		firstSegment, _, isPath := strings.Cut(name, "/")
-		if isOwnPath { // a line of only paths is a list
-			isList := !slices.ContainsFunc(fields, func(field string) bool { return !strings.Contains(field, "/") })
+		if isOwnPath {
+			isList := columnIndex < len(t.columns) && t.columns[columnIndex].valueType == "list" && !slices.ContainsFunc(fields, func(field string) bool { return !strings.Contains(field, "/") })
 			isFound = isPath && !isList && (firstSegment == ownSegment || reachesColumn && !labelPattern.MatchString(firstSegment))
 		} else { // prose has a space after a comma
 			isFound = reachesColumn && !strings.Contains(line, delimiter+" ") && certificate.ValidateName("principal", firstSegment) == nil
 		}
-		if isFound {
+		if isFound || isDitto {
 			return name, true
 		}
 	}
