@@ -1,6 +1,7 @@
 package roster_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -66,5 +67,23 @@ func TestRoleThatDiffersFromARegisteredOneOnlyInSpellingIsRefused(t *testing.T) 
 		"principal,roles\nbob,Duty\nchief,Duty": "", // it replaces the registered spelling
 	} {
 		checkErrorText(t, text, require.Value(readRosterText(t, text)).Check(newRegistry()), expected)
+	}
+}
+
+func TestBoundInUnixSecondsIsRefused(t *testing.T) {
+	const text = "principal,roles,expires_at:int\nann,engineer,1800000000"
+	_, err := readRosterText(t, text)
+	checkErrorText(t, text, err, "would become an attribute")
+}
+
+// Each file has the form of a valid one, with a note of two lines or a name with a space.
+func TestEveryMisreadCellIsRefused(t *testing.T) {
+	for _, text := range []string{"principal,roles,site,note\nann,engineer,a,\"old\nbob,,24\"", "resource,critical:bool\nbreaker/c/1 breaker/c/2,true"} {
+		parsed, err := readRosterText(t, text)
+		var wrongAnswer error
+		if err == nil && parsed.Check(newRegistry()) == nil {
+			wrongAnswer = errors.New("the import accepts the file")
+		}
+		require.ExpectFailure(t, "accepts the file", wrongAnswer)
 	}
 }

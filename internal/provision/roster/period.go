@@ -11,7 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// The columns of a period. With a type, such as expires_at:string, either is an attribute.
+// The columns of a period. With a type, such as expires_at:string, either is an attribute, and with :int it is refused.
 var (
 	startColumn  = column{name: "starts_at"}
 	expiryColumn = column{name: "expires_at"}
@@ -72,6 +72,8 @@ func (t *table) checkPeriodCells(cells []string) error {
 			if c.isBound() && cell == "" {
 				return fmt.Errorf("column %s is empty, as under a merged cell; every shift needs a start and an expiry", c.name)
 			}
+		case cell != "" && c.valueType == "int" && (column{name: c.name}).isBound():
+			return fmt.Errorf("column %s: %.40q would become an attribute, which starts and ends no access; remove :int and give times in RFC 3339, or rename the column", c.name, cell)
 		case cell == "" || !isAttribute:
 		case datePattern.MatchString(cell) || boundHeaderPattern.MatchString(c.name):
 			return fmt.Errorf("column %s: %.40q would become an attribute, which starts and ends no access; name the column %s or %s, or end its header in :string",

@@ -12,6 +12,7 @@ A principal's date such as `Mar-27` or `5 mars 2027` became an attribute.
 **Wrong guess.** The first version took any word for a name, and any bracket for a pattern. A model that tested it had a quoted address and `Valve[3]` refused. Two paths that only a space separates can be one name, and are accepted.
 
 **Limits.** Stray quotes other than ditto marks can still hide the row of a principal or of a flat name if a space follows each comma, as in prose. A note whose later line starts like a row is refused.
-No pattern knows every form of a date. A column with a type, such as `expires_at:int`, stays an attribute, as the manual says.
+No pattern knows every form of a date. A column with a type stays an attribute, except that `starts_at:int` and `expires_at:int` are refused.
+A row can also be hidden if the second quote is in an earlier column than the first. `TestEveryMisreadCellIsRefused` is the expected failure.
 
 **Tests.** `internal/provision/roster/misread_cell_test.go`.
