@@ -563,3 +563,18 @@ The same model looked again at the tests that those reviews call looser:
 | promises `checkTiming` | The old form was wrong, and stays changed. `checkAnswer` reports every refusal that it leaves out, except that of an inactive principal's altered retry, which P7 does not cover. |
 | ordering `TestLateLeaderGetsNoInlineInputs` | It stays. The 2 s were a constant of the product, and [a bug](bugs/consensus/stall-closes-inline-path-for-seconds.md) for a first stall. The test checks the present value from both sides. |
 | sim `isBlockedByFence` | It stays. The old form called a view change wrong that [P7 requires](bugs/consensus/trickled-votes-outlast-a-fence.md). |
+
+## Review of the changes after `31019870`
+
+By a model that wrote none of the changes below. It read the changed and deleted lines of tests and checkers up to `e77d5c1f`, and ran nothing. No limit, load or seed of a fault test changed, and no test of `31019870` is gone.
+
+| Test | Verdict |
+|---|---|
+| enforce `TestMiddlewareReportsNoSuccessWithoutACompleteResponse` | **Looser for a while, and restored.** Its handler was made to wait for its context, so that a fix could pass which certified an aborted call as a success. That fix and its own two tests are undone. |
+| supervisor `TestGroupSignalDuringTheStartReachesTheCommandOnce` | Stricter: it is no longer an expected failure. It now runs only on Linux, where a second test shows the start without a gate. |
+| audit `TestIndexedSearchFindsARefusedResultWithAFalseResource`; statesync `TestMemberFetchesHeldObjectsOfTheArchiveBeforeAHole`, `TestSuccessorClientGetsAnAnswerOverRoundTripsOfOverTwoSeconds` | Stricter: each must now pass, the last at its first attempt. A new expected failure shows what remains of each bug. |
+| sim `TestFindingsOfTheSearchMeetTheirBounds/fleet-floods-beside-a-restart` | Required: the call now gets its certificate late, so the expected failure is its wait. The strategy is unchanged. |
+| promises `checkOverloads` | Stricter: an overload beside more than f faults must now reach a council that decides. Its clients follow the membership beforehand, so more of it does. |
+| doctor `TestNoDiskIsReleasedWhileExpiredEntriesAreKept` | The same expectations for a replaced machine, and none of a warning after a key rotation, which releases no disk. |
+| roster `TestNewResourceThatStandsForSeveralIsRefused`, itself newer than `31019870` | Required: it accepts a name with a space before a second path, because valid names have that form. |
+| client `TestListOfLeasesEndsWhileEveryBlockChangesThem`; audit's tests of the report's backlog; roster `TestRotaReplacesGrantsFromItsFirstShiftOn`; enforce `TestHTTPCallIsRepeatedOnlyAfterAKnownFailure`; two scripts of `cli` | The same assertions for the old inputs, and most have more cases. |
