@@ -14,7 +14,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - If exactly f honest members report a [time lag](suspended-hosts.md#time-windows), a faulty one can start and end it every 5 s. A device whose own clock has stepped too might then refuse new approvals.
 - A clock that is 35 days slow replaces a good confirmation of the pin with an old one, which was repeated with `council update`. If the membership is older than the limit, the pin is stale once the clock is corrected. The error names the remedy.
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
-- A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.
+- A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer. That was repeated with `get`, which exits 1. The log does not record the roles that were needed in between.
 - Under a time lag, a command with a FIDO key was seen to need 3 or 4 touches instead of 2. A `Guard` with fewer `Options.Members` than a quorum looks up an unlogged redemption for 24 hours.
 
 ## Could cause delays
