@@ -78,7 +78,19 @@ The better rows of `withhold-slow-colluders-light` show no gain either: the slow
 
 ## The final runs
 
-The [manual](../docs/performance-machines.md#scenarios) has three runs of each scenario on `8ae9d136`, which includes the condition of 500 ms. They have the clients' records, but no traces of the members.
+Each scenario ran three times on `8ae9d136`, which includes the condition of 500 ms, and on other machines three times on `90739cd4`, which the [manual](../docs/performance-machines.md#scenarios) reports.
+The two sets did not alternate, so they do not show what the changes between them gained. They have the clients' records, but no traces of the members.
+
+| Longest wait, ms | `8ae9d136` | `90739cd4` |
+|---|---|---|
+| `ten-members-lie-light` | 729, 541, 758 | 417, 362, 332 |
+| `lie-colluders-light` | 1,550, 1,613, 1,395 | 1,059, 1,025, 990 |
+| `withhold-slow-colluders-light` | 1,844, 1,491, 3,368 | 1,636, 1,640, 1,499 |
+| `relays-colluders` | 1,025, 1,137, 1,855 | 877, 1,307, 1,027 |
+| `censor-colluders` | 619, 691, 770 | 752, 845, 642 |
+| `ten-leaders-mute-light` | 3,485, 3,436, 3,544 | 3,403, 3,373, 3,581 |
+
+In the second `censor-colluders` of the later set, members also replaced the censor's correct successor after 0.4 s, for a manifest in no cut. That was not traced. These are the misses of the earlier set:
 
 | Miss | What the records show |
 |---|---|
@@ -113,6 +125,9 @@ After that overload the backlog caused 4.2 submissions a request for 5 s, agains
 | Floods of large urgent requests and fleets, beside a restart | A correct leader of 31 was replaced. | The members complained of a manifest in no cut, 1.9 s after the restart. The leader had just reported a lag of 120 ms, and the quorum's peak delay of 60 to 80 ms extended T by at most 70 ms. | Open |
 
 The search also reported a panic, which was [the simulator's own](bugs/tests/adversary-panics-on-unknown-signer.md).
+
+After those fixes, `--seed 7272` made 3,657 runs in 30 minutes. Every call got an answer, and no longest wait exceeded 0.88 of its bound. Four strategies with a leader that stays had a p99 of 491 to 638 ms, and 687 before shrinking.
+A further panic was in the simulator's tactic `mislead`, for an input of a non-member.
 
 ## The slowest calls in the simulator
 

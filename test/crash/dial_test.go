@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -63,6 +64,10 @@ func TestMemberThatCannotDialIsNotVotingAfterAStall(t *testing.T) {
 	waitForStatus("the member reports that it cannot confirm the membership", func(status client.MemberStatus) bool {
 		return status.State == client.StateSyncing && strings.Contains(status.Reason, "cannot confirm the membership") && strings.Contains(status.Reason, "cannot dial the members [0 3]")
 	})
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	_, err := c.client.Submit(ctx, c.signers["eng-0000"], certificate.Request{Kind: certificate.RequestAction, Action: "pump.start", Resource: "pump/east/0001"})
+	require.ExpectFailure(t, "no certificate in time", err)
 	c.route.Store(nil)
 	require.NoError(t, c.waitUntilVoting(0, victimID, 3))
 	require.NoError(t, c.submitActions(1))
