@@ -77,14 +77,21 @@ func runForwardingSignals(ctx context.Context, child *exec.Cmd, callStart func(s
 		}
 	}
 	orphans.startReaping(started.Process.Pid)
-	err := forwardSignals(started, signals, monitor)
+	hasReceivedSignal, err := forwardSignals(started, signals, monitor)
 	child.Process, child.ProcessState = started.Process, started.ProcessState
-	if err != nil && (ctx.Err() != nil || child.ProcessState.ExitCode() < 0) {
+	// The command can exit on a signal to the group before this process has received it, but not before the monitor has.
+	if err != nil && (hasReceivedSignal || ctx.Err() != nil || isSignalExitCode(child.ProcessState.ExitCode()) || len(monitor.listReportedSignals()) > 0) {
 		if processIDs := orphans.waitForOrphans(); len(processIDs) > 0 {
 			return &OrphanError{processIDs, err}
 		}
 	}
 	return err
+}
+
+// isSignalExitCode reports whether a signal has ended the command or, by the convention of shells, one of its children.
+func isSignalExitCode(code int) bool {
+	const shellOffset, maxSignalNumber = 128, 64
+	return code < 0 || code > shellOffset && code <= shellOffset+maxSignalNumber
 }
 
 func drainSignals(signals <-chan os.Signal) (received []os.Signal) {
@@ -94,8 +101,8 @@ func drainSignals(signals <-chan os.Signal) (received []os.Signal) {
 	return received
 }
 
-// forwardSignals returns the result of child.Wait.
-func forwardSignals(child *exec.Cmd, signals <-chan os.Signal, monitor *groupMonitor) error {
+// forwardSignals returns whether this process has received a signal, and the result of child.Wait.
+func forwardSignals(child *exec.Cmd, signals <-chan os.Signal, monitor *groupMonitor) (hasReceivedSignal bool, _ error) {
 	exited := make(chan error, 1)
 	go func() { exited <- child.Wait() }()
 	var pending []os.Signal
@@ -104,8 +111,9 @@ func forwardSignals(child *exec.Cmd, signals <-chan os.Signal, monitor *groupMon
 	for {
 		select {
 		case err := <-exited:
-			return err
+			return hasReceivedSignal, err
 		case received := <-signals:
+			hasReceivedSignal = true
 			// A terminal sends the signals of its keys to the whole foreground process group.
 			isFromKeyboard := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground(child.Process)
 			if !isFromKeyboard && !slices.Contains(pending, received) {

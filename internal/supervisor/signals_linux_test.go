@@ -111,3 +111,23 @@ func TestGatePassesOnTheCommandsEnvironmentDescriptorsAndErrors(t *testing.T) {
 		t.Errorf("the error is %v and the state %v, expected ENOENT and no state", err, missing.ProcessState)
 	}
 }
+
+// No signal ends the context here, as when the command's exit precedes its cancellation.
+func TestFailureAfterASignalReportsTheOrphans(t *testing.T) {
+	runInOwnGroup(t, func(t *testing.T) {
+		for name, script := range map[string]string{
+			"the command traps a signal to its group": `trap 'exit 1' TERM; kill -TERM 0; sleep 60`,
+			"a signal ends a child of the command":    `sh -c 'kill -KILL $$'; exit $?`,
+		} {
+			err := Run(t.Context(), exec.Command("sh", "-c", `trap '' TERM; sleep 60 & `+script))
+			orphaned, isOrphaned := errors.AsType[*OrphanError](err)
+			if !isOrphaned {
+				t.Errorf("%s: Run returned %v, expected an OrphanError", name, err)
+				continue
+			}
+			for _, id := range orphaned.ProcessIDs {
+				require.NoError(t, syscall.Kill(id, syscall.SIGKILL))
+			}
+		}
+	})
+}

@@ -14,6 +14,9 @@
 | Look for an inherited pipe or environment variable | `sudo` and Python's `subprocess` drop one or both. |
 | Apply the check to every failure | An exit code is the command's own claim, and `ssh` leaves a master process on purpose. |
 
-**Limit.** Other systems, and kernels without `/proc/PID/task/TID/children`, still log `failed`.
+**A race in the first fix.** It asked only whether the signal had cancelled the context. A script that trapped a signal to the group often exited before that, and a later tester saw the action run twice for 4 of 15 approvals.
+`exec` now also asks its group monitor, which has the signal as soon as the command has, and counts a shell's exit codes 129 to 192 as a signal.
 
-**Tests.** `TestExecLogsNoFailureWhileADescendantOfASignaledCommandRuns` and `TestExecReapsTheOrphansOfItsCommand`.
+**Limit.** A command that traps a signal to itself alone, and exits with a lower code, makes its own claim of a failure. Other systems, and kernels without `/proc/PID/task/TID/children`, still log `failed`.
+
+**Tests.** `TestFailureAfterASignalReportsTheOrphans`, `TestExecLogsNoFailureWhileADescendantOfASignaledCommandRuns` and `TestExecReapsTheOrphansOfItsCommand`.
