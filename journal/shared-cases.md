@@ -1,9 +1,9 @@
 # The testers' scripts after the fixes
 
-Earlier testers left about 260 scripts that each show one bug on real processes. Of the 254 that ran on `60102035`, beside other load, 236 passed, and the others are below.
-Six more passed on `02121c0b`. The last two are among the ports at the end of this page. No script ran without its trigger.
+Earlier testers left 262 scripts that each show one bug on real processes. On `fc88c25e`, beside other load, 241 passed, and 21 ended in their set-up. Nineteen of those are below, and their ports passed on that commit.
+The other two passed when repeated: `large_import_times_out_with_fido_key` had met another council on its ports, and the client of `refused_request_is_approved` had sent nothing to the member that the script delays. No script ran without its trigger.
 
-These scripts no longer reached their check. A ported copy of each passed, on that commit or on `db865f4b`.
+These scripts no longer reach their check, except the first, which does so on a faster machine.
 
 | Scripts | Why | Change |
 |---|---|---|
@@ -14,7 +14,7 @@ These scripts no longer reached their check. A ported copy of each passed, on th
 | `forged_certificate_redirects_redeem`, `forged_membership_is_stored`, `forged_transition_stops_proxy` | Commands cache the latest membership in the home directory. | The forger and each victim have their own. |
 | `lost_disk_trusts_retired_keys` | Members erase retired keys. | The script does not remove them. |
 
-Six more were ported afterwards, and passed on `31019870`. Their bugs were fixed before `985428ab`, so each port was also run on older code, where it must fail.
+The bugs of these six were fixed before `985428ab`, so each port was also run on older code, where it must fail.
 
 | Script | Change | It fails on |
 |---|---|---|

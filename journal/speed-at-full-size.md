@@ -12,12 +12,34 @@ These were written before the runs. One machine of 32 cores cannot hold 31 membe
 
 ## Method
 
-[The manual](../docs/performance-machines.md#the-main-job) has the machines, the commands and the table against `985428ab`. Three shorter sittings came before that one, each on new machines. Their single runs ranked no change, because one slow machine can triple a p99.
+[The manual](../docs/performance-machines.md#the-main-job) has the machines, the commands and the final table against `985428ab`. This page describes the sitting of [the first table](#the-first-table). Three shorter ones came before it, each on new machines. Their single runs ranked no change, because one slow machine can triple a p99.
 So a change's own gain comes from a build that alternated between modes every 2 s within one run, from the simulator, or from CPU time. Each entry below says which.
 
 The machines lose only about 1% to other tenants while they spin, but 5 to 60% under this load. So most *stolen* time is probably the host's delay in waking an idle core, and every wake-up on the critical path is expensive there.
 
-One run of the release in the last sitting is missing, because the members were still checking the logs of the ten-minute run. That pair was repeated at the end, and the manual has all four runs of the new code.
+One run of the release in the last sitting is missing, because the members were still checking the logs of the ten-minute run. That pair was repeated at the end, and the table has all four runs of the new code.
+
+## The first table
+
+These runs are of `e4294013`, on hosts that withheld 0.2 to 0.9 cores from the median member. In those of the manual that was at most 0.1, which probably explains most of the difference.
+
+| Load | Measure | Target | Result | Fifth release |
+|---|---|---|---|---|
+| The main job | p50 | | 77, 75, 75 | 175, 95, 173 |
+| | p99 of all sites | | 120, 166, 148 | 676, 187, 474 |
+| | p99 of the worst site | Half of the release's | 129, **188, 1,117†** | 721, 230, 557 |
+| | Failed calls; leaders replaced | 0; 0 | 0, 0, **2†**; none | None; 3, 0, 0 |
+| | The median member's CPU time for an entry, µs | 115 | **212, 200, 196** | 240, 245, 245 |
+| Three members have one core each | p99 of all sites | | 117, 224, 145 | 401, 411, 423 |
+| | p99 of the worst site | 1.25 times that without the cap | 133, 251, 163 | 667, 495, 445 |
+| The leader's site is frozen for 10 s | Longest wait of a request or redemption | 600 | **1,636†, 1,107**, 560 | 2,144, 1,653, 957 |
+| 4,800 requests a second for 18 s | Failed calls, % | | | 0.27, 0.07, 0.11 |
+| 7,200 a second | Failed calls, % | 0.1 | 0, 0, 0 | 16, 17, 18 |
+| | p50; p99 of the worst site | | 271, 240, 233; 910, 544, 546 | |
+| 9,600 a second | Failed calls, % | | 0.18, 0.01, 1.2 | |
+
+† A load machine was short of CPU time, and the lab itself sent its requests up to 0.8 s late. In the third run of the main job, the other four sites had a p99 of 108 to 120.
+A fourth run had no partner of the release. Its p99 was 191, and 568† at the worst site.
 
 ## The changes
 

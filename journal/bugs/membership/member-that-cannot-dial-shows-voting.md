@@ -13,4 +13,6 @@ Its status omits a peer that two attempts have failed to reach, so `status`, `do
 
 **Not changed.** Such a member still does not resume until it can dial, which the manual requires of every member. A poll over the frame connection would add messages to the defence against retired keys, and the member could still not catch up.
 
+**Open.** At round trips over 2.5 s the probe times out, probably because its 5 s must cover two of them. A tester saw `status` report broken links at 2.6 to 2.9 s, while requests were certified.
+
 **Tests.** `TestMemberThatCannotDialIsNotCountedInTheFaultMargin` and `TestMemberThatCannotDialIsNotVotingAfterAStall`.
